@@ -95,6 +95,7 @@ One file for each design decision: the problem, the options tried with their num
 - [The gateway answers only what is settled](gateway-settles.md)
 - [Rows of a key, system commands and due work](keyed-foundation.md)
 - [The encoding of saved states](state-codec.md)
+- [One exact rule for `save` and `load`](exact-save-and-load.md)
 - [One write path](one-write-path.md)
 - [Events, cursors and watches](events-and-watches.md)
 - [Messages between keys](messages.md)

@@ -26,3 +26,5 @@ The spare is walked once, in step with a twin, and whatever both lead to is left
 **Test.** `LoadProbesTest`, of whose first 13 cases 9 failed before. My first version refused two right services, which are cases too: one that adds an item with a time, and one that holds `Instant.MIN`. A tester found a third, whose `save` caches its list of a hash table (`checks/bugs/upgrades/cached-list-of-a-hash-table-drops-writes`). So a verdict now needs a spare that has never saved. That tester also sorted an `int[]` unnoticed, because a repeated number passed for a free slot (`sorting-load-passes-an-array-with-a-repeat`). An array that is as long as the saved list has none. Two cases of `StateGuardsTest` stood in for a clock with a field, which is the mistake that is now caught. They use a method.
 
 **Cost.** A state that comes back in another order takes one walk, a save for each depth of its lists, and sometimes a load, where it took up to four walks. A version that notes a time in its constructor, and not in `save`, needs `@Migrates`.
+
+**Ended** by [one exact rule](../exact-save-and-load.md). The test is now `LossyLoadTest`.

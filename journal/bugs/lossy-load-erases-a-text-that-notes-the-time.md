@@ -1,9 +1,9 @@
-# A lossy `load` can erase a text that notes the time (open)
+# A lossy `load` erased a text that notes the time
 
 **Found by** a tester, on real processes. It erased all 100 notes, with no alarm.
 
-**Cause,** by reading. `StateChange` excuses a whole field if it differs between two saves.
+**Cause,** by reading. `StateChange` excused a whole field if it differed between two saves.
 
-**Fix to try.** Still compare the text without its times, if that is steady. None has been tried.
+**Fix.** [One exact rule](../exact-save-and-load.md), and `StateChange` is deleted.
 
-**Test.** `checks/bugs/upgrades/lossy-load-erases-a-text-that-notes-the-time` is expected to fail.
+**Test.** `checks/bugs/upgrades/lossy-load-erases-a-text-that-notes-the-time`. Its first and third versions now take the time in the write, since one that reads the clock in `save` can store nothing.

@@ -13,3 +13,7 @@
 **What is left, by reading.** Under a leader of e2c9c0e7, a node takes a version that it has never had for unchecked. If only such nodes name that version to a backup, it stays so.
 
 **Test.** `InheritedVersionsTest`. Its cases build the lineage and send it as a restore does. They make no backup, and run no earlier manager.
+
+**That fix did nothing in a real `restore`,** which a tester showed on real processes. The command joined the backup's schemas before it sent them, and that settled their lineage as unchecked. The test had skipped that line. Where the fix did work, it [dropped writes after a switch](switch-drops-writes-of-an-unchanged-service.md).
+
+**Ended** by [one exact rule](../exact-save-and-load.md): no version is exempt, so nothing needs to say which is. `checks/bugs/upgrades/restore-of-an-old-backup-is-still-unchecked` runs the real command.

@@ -20,7 +20,8 @@ public interface HeapState<S> {
 
   /**
    * Gives a new instance what {@link #save} returned. Its collections are mutable and its own. A
-   * write is dropped unless this instance then saves the same content.
+   * write is dropped unless this instance then saves exactly that state. So take the time in a
+   * write and not in {@code save}, and save a hash table as a {@code Set} or {@code Map}.
    */
   void load(S state);
 }

@@ -44,11 +44,11 @@ final class BackupCommands {
     private @Nullable Integer timeoutSeconds;
 
     Partitions connect() {
-      return connect(Duration.ofMinutes(1));
+      return connect(Partitions.USUAL_PATIENCE);
     }
 
     Partitions connectTo(String address) {
-      return connect(options.at(address), Duration.ofMinutes(1));
+      return connect(options.at(address), Partitions.USUAL_PATIENCE);
     }
 
     Partitions connect(Duration byDefault) {
@@ -76,12 +76,8 @@ final class BackupCommands {
       return Ranges.require("--parallel", Objects.requireNonNullElse(parallel, byDefault), 1, 256);
     }
 
-    /**
-     * A node sends four copies at once, so three leave room for a repair on every node. In a small
-     * cluster they would slow every write, and be no faster than one: see journal/backups.md.
-     */
     int copiesAtOnce(Partitions partitions) {
-      return atOnce(Math.max(1, Math.min(3, partitions.nodes / 3)));
+      return atOnce(partitions.usualCopiesAtOnce());
     }
   }
 

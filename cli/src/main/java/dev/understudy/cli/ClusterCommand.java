@@ -63,6 +63,7 @@ final class ClusterCommand {
               description =
                   "A rack at a time. Run it on every machine at once: the managers give the turns.")
           boolean byRack,
+      @Mixin CheckServiceCommand.BeforeStart check,
       @Parameters(
               paramLabel = "PROCESS",
               arity = "0..*",
@@ -85,6 +86,9 @@ final class ClusterCommand {
       Predicate<Status> mayGoOn = byRack ? status -> true : ClusterCommand::canSpareOne;
       // An interrupted run may have left one process stopped.
       cluster.await(operations, cluster.start(cluster.processes()), mayGoOn, RECOVERY_LIMIT);
+      if (chosen.stream().anyMatch(LocalProcess::isNode)) {
+        check.checkStates(cluster);
+      }
       Map<String, List<LocalProcess>> groups = new LinkedHashMap<>();
       for (LocalProcess process : chosen) {
         String group = byRack ? groupOf(process, cluster.shape()) : process.name();

@@ -104,6 +104,7 @@ final class ClusterUpCommand implements Callable<Integer> {
       description = "How long to wait; 0 does not wait. Default: ${DEFAULT-VALUE}.")
   private int timeoutSeconds = 300;
 
+  @Mixin private CheckServiceCommand.BeforeStart check = new CheckServiceCommand.BeforeStart();
   @Mixin private OutputOptions output = new OutputOptions();
 
   @Override
@@ -120,6 +121,10 @@ final class ClusterUpCommand implements Callable<Integer> {
         Operations operations = cluster.operations()) {
       if (existed && cluster.shouldAnswer() && cluster.changesService()) {
         cluster.checkService(operations);
+        // Partitions that do not serve cannot be checked, and may need the nodes that start here.
+        if (Operations.isUp(operations.status())) {
+          check.checkStates(cluster);
+        }
       }
       List<LocalProcess> started = cluster.start(cluster.processes());
       System.err.printf(

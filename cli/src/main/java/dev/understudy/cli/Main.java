@@ -64,7 +64,7 @@ public final class Main {
     commands.put("watch", WatchCommand.class);
     commands.put("gateway", GatewayCommand.class);
     commands.put("dashboard", DashboardCommand.class);
-    commands.put("check-service", OperatorCommands.CheckService.class);
+    commands.put("check-service", CheckServiceCommand.class);
     commands.put("drain", OperatorCommands.Drain.class);
     commands.put("undrain", OperatorCommands.Undrain.class);
     commands.put("remove-node", OperatorCommands.RemoveNode.class);

@@ -5,13 +5,11 @@ import dev.understudy.cli.options.OutputOptions;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.cli.support.ProcessNames;
 import dev.understudy.env.Address;
-import dev.understudy.process.options.ServiceOptions;
 import dev.understudy.process.support.Json;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.Progress;
 import dev.understudy.protocol.operations.OperatorMessage.Request;
 import dev.understudy.workload.scenario.ProcessId;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -69,23 +67,6 @@ final class OperatorCommands {
     @Override
     Request request() {
       return new OperatorMessage.Drain(machine());
-    }
-  }
-
-  @Command(
-      name = "check-service",
-      description = "Says whether the cluster would admit a node with this version of its service.")
-  static final class CheckService implements Callable<Integer> {
-    @Mixin private ClusterOptions cluster = new ClusterOptions();
-    @Mixin private ServiceOptions service = new ServiceOptions();
-
-    @Override
-    public Integer call() throws IOException {
-      try (Operations operations = cluster.operations()) {
-        operations.requireAdmissible(service);
-      }
-      System.out.println("The cluster would admit a node with this service.");
-      return 0;
     }
   }
 

@@ -130,7 +130,7 @@ final class StandbyCommands {
         boolean mayLoseMessages) {}
 
     @Override
-    public Integer call() {
+    public Integer call() throws IOException {
       if (giveUp && force) {
         throw new IllegalArgumentException("give either --force or --give-up");
       } else if (gone != null && (giveUp || force)) {
@@ -169,7 +169,8 @@ final class StandbyCommands {
     }
 
     private int promote(
-        StandbyOperations standbyOperations, PromotionStakes stakes, Partitions cluster) {
+        StandbyOperations standbyOperations, PromotionStakes stakes, Partitions cluster)
+        throws IOException {
       boolean hasOutbox = cluster.schema.hasOutbox();
       boolean loses = force && stakes.closed() > stakes.unusable().size();
       String through = loses ? Instant.ofEpochMilli(stakes.throughMillis()).toString() : null;
@@ -190,7 +191,7 @@ final class StandbyCommands {
                   .sorted()
                   .toList();
         } else {
-          standbyOperations.switchOver(stakes);
+          standbyOperations.switchOver(stakes, BackupCommands.scratch());
         }
         words.println(
             unusable.isEmpty()

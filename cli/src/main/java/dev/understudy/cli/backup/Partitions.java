@@ -43,6 +43,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An operator's way to a cluster's partitions. Its calls block, and any thread may make them. */
 public final class Partitions implements AutoCloseable {
+  public static final Duration USUAL_PATIENCE = Duration.ofMinutes(1);
+
   private static final long ROUTE_PATIENCE_SECONDS = 10;
 
   final long cluster;
@@ -76,10 +78,16 @@ public final class Partitions implements AutoCloseable {
   }
 
   public Partitions(ClusterOptions options, Duration patience) {
+    this(options.operations(), options.managers(), options.security(Rights.OPERATOR), patience);
+  }
+
+  /** It closes the operations when it is closed itself. */
+  public Partitions(
+      Operations operations, List<Address> managers, Security security, Duration patience) {
     this.patience = patience;
-    security = options.security(Rights.OPERATOR);
-    managers = options.managers();
-    operations = options.operations();
+    this.security = security;
+    this.managers = managers;
+    this.operations = operations;
     OperatorMessage.Status status = operations.status();
     if (status.partitions() == 0) {
       throw new Failure("the cluster has no partitions yet: " + Operations.summary(status));
@@ -96,7 +104,7 @@ public final class Partitions implements AutoCloseable {
     featureLevel = status.featureLevel();
     ClientSettings settings = ClientSettings.DEFAULTS.withCluster(clusterId());
     try (Connection client =
-        Connection.connect(options.managers(), security, settings.withLoadAllRoutes(false))) {
+        Connection.connect(managers, security, settings.withLoadAllRoutes(false))) {
       schema = client.schema();
     } catch (CallFailedException failed) {
       throw new Failure(String.valueOf(failed.getMessage()));
@@ -104,9 +112,16 @@ public final class Partitions implements AutoCloseable {
 
     env = RealEnvironment.start(RuntimeOptions.client("partitions", security, Halt::process));
     Switchboard switchboard = new Switchboard(env, cluster, Member.NOBODY);
-    primaries =
-        env.call(() -> new Primaries(env, switchboard, options.managers(), patience)).join();
+    primaries = env.call(() -> new Primaries(env, switchboard, managers, patience)).join();
     logLinks = new LogLinks(env, switchboard);
+  }
+
+  /**
+   * A node sends four copies at once, so three leave room for a repair on every node. In a small
+   * cluster they would slow every write, and be no faster than one: see journal/backups.md.
+   */
+  public int usualCopiesAtOnce() {
+    return Math.max(1, Math.min(3, nodes / 3));
   }
 
   /** One attempt, whose answer is NotNow if there was none. */

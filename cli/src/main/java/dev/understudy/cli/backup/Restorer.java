@@ -11,7 +11,6 @@ import java.nio.file.Files;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,10 +89,8 @@ public final class Restorer {
   }
 
   Report restore(List<ArchiveCut> cuts) {
-    List<byte[]> told =
-        Stream.concat(Stream.of(backup.schema()), cuts.stream().map(ArchiveCut::schema)).toList();
     partitions.inherit(
-        UpgradeRules.reconciled(told).stream().reduce(UpgradeRules::inheriting).orElseThrow());
+        cuts.stream().map(ArchiveCut::schema).reduce(backup.schema(), UpgradeRules::inheriting));
     // No partition serves until all are loaded, so that no caller builds on a restore that fails.
     List<Standing> closed = closeAll();
     List<Long> lastSteps = sweep.run("loading", atOnce, at -> load(at, cuts, closed.get(at)));

@@ -26,7 +26,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -142,7 +144,7 @@ public final class StandbyOperations {
     return stakes;
   }
 
-  public void switchOver(PromotionStakes stakes) {
+  public void switchOver(PromotionStakes stakes, Path scratch) {
     StationPoll source = canvassOf(stakes.source(), stakes.sourcePartitions());
     cluster.await(
         (then, failed) ->
@@ -153,7 +155,29 @@ public final class StandbyOperations {
                     fit::objectionTo,
                     () -> then.accept(true),
                     failed)
+                .checkingKeysBy((passed, refused) -> checkKeys(scratch, passed, refused))
                 .start(cluster.patience));
+  }
+
+  /** It is called on the loop, which the check needs and so must not block. */
+  private void checkKeys(Path scratch, Runnable passed, Consumer<String> refused) {
+    if (cluster.schema.keyState() == null) {
+      passed.run();
+      return;
+    }
+    Consumer<Throwable> failed =
+        failure -> {
+          Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+          refused.accept(
+              "in the standby, "
+                  + Objects.requireNonNull(cause).getMessage()
+                  + "\nThe source has not been stopped.");
+        };
+    var unused =
+        Waiting.inBackground("check", () -> StoredStates.checkOnNodes(cluster, scratch))
+            .whenComplete(
+                (none, failure) ->
+                    cluster.env.execute(failure == null ? passed : () -> failed.accept(failure)));
   }
 
   /** Returns what stays closed. */

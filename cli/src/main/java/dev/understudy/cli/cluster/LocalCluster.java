@@ -8,6 +8,7 @@ import dev.understudy.env.Address;
 import dev.understudy.env.ClusterAddress;
 import dev.understudy.env.Rights;
 import dev.understudy.process.options.SecurityOptions;
+import dev.understudy.process.options.ServiceOptions;
 import dev.understudy.process.support.Json;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
 import dev.understudy.runtime.Security;
@@ -134,14 +135,15 @@ public final class LocalCluster implements AutoCloseable {
   /** Fails if the managers would refuse a node that started here now. */
   public void checkService(Operations operations) throws IOException {
     if (processes().stream().anyMatch(LocalProcess::isNode)) {
-      operations.requireAdmissible(launch().serviceOptions());
+      operations.requireAdmissible(service());
     } else {
       operations.status();
     }
   }
 
-  private synchronized Launch launch() {
-    return file.launch();
+  /** As a node that started here now would get it. */
+  public synchronized ServiceOptions service() {
+    return file.launch().serviceOptions();
   }
 
   /** Starts those that are down, and returns them. If a port is taken, it starts none. */

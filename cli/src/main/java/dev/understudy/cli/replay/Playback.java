@@ -149,13 +149,8 @@ public final class Playback {
         return given;
       }
       return given.usesStore()
-          ? new NamedService(given, recorded.version(), recorded.hasArrivedChecked())
-          : new Versions(
-              recorded.versions(),
-              recorded.version(),
-              version -> given,
-              () -> {},
-              recorded.hasArrivedChecked());
+          ? new NamedService(given, recorded.version())
+          : new Versions(recorded.versions(), recorded.version(), version -> given, () -> {});
     }
 
     long now() {

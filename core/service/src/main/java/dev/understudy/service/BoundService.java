@@ -37,6 +37,7 @@ public final class BoundService implements Service {
   /** Null for a service that takes a store. */
   private final @Nullable StateCodec stateCodec;
 
+  private final StateCheck stateCheck;
   private final Schema description;
 
   /** The contract's methods, as this class runs them. */
@@ -82,6 +83,7 @@ public final class BoundService implements Service {
     this.factory = factory;
     this.state = state;
     this.stateCodec = stateCodec;
+    stateCheck = new StateCheck(stateCodec, implementation.isAnnotationPresent(Migrates.class));
     runners =
         contract.methods().stream()
             .map(each -> checked.apply(each).runBy(implementation))
@@ -303,8 +305,7 @@ public final class BoundService implements Service {
 
     @Override
     public StateCheck check() {
-      return new StateCheck(
-          stateCodec, instance, isLoadedInPart, implementation.isAnnotationPresent(Migrates.class));
+      return stateCheck;
     }
 
     @Override

@@ -1,22 +1,14 @@
 package dev.understudy.service;
 
 import dev.understudy.api.Store;
-import dev.understudy.service.schema.CodeHistory;
 import dev.understudy.service.schema.Schema;
 import java.util.List;
 
 /**
  * A service on a store, with the version of its code. That matters only for the calls in the first
  * release's logs, which every replica must run with the same code.
- *
- * @param hasArrivedChecked see {@link Schema#hasArrivedChecked}
  */
-public record NamedService(Service service, long version, boolean hasArrivedChecked)
-    implements Service {
-  public NamedService(Service service, long version) {
-    this(service, version, false);
-  }
-
+public record NamedService(Service service, long version) implements Service {
   public static long versionOf(Service any) {
     return any instanceof NamedService named ? named.version : Versions.UNNAMED;
   }
@@ -38,7 +30,7 @@ public record NamedService(Service service, long version, boolean hasArrivedChec
 
   @Override
   public Service inGeneration(int generation) {
-    return new NamedService(service.inGeneration(generation), version, hasArrivedChecked);
+    return new NamedService(service.inGeneration(generation), version);
   }
 
   @Override
@@ -58,10 +50,7 @@ public record NamedService(Service service, long version, boolean hasArrivedChec
 
   @Override
   public byte[] schema() {
-    return Schema.decode(service.schema())
-        .withVersions(List.of(version))
-        .withLineage(CodeHistory.ofArrival(version, hasArrivedChecked))
-        .encode();
+    return Schema.decode(service.schema()).withVersions(List.of(version)).encode();
   }
 
   @Override

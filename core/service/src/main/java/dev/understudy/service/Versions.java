@@ -1,7 +1,6 @@
 package dev.understudy.service;
 
 import dev.understudy.api.Store;
-import dev.understudy.service.schema.CodeHistory;
 import dev.understudy.service.schema.Schema;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -23,7 +22,6 @@ public final class Versions implements Service {
   private final LongFunction<Service> code;
   private final Service own;
   private final Runnable onAdmitted;
-  private final boolean hasArrivedChecked;
 
   /**
    * Takes the versions that a node keeps, its own among them.
@@ -34,17 +32,6 @@ public final class Versions implements Service {
    */
   public Versions(
       List<Long> kept, long ownVersion, LongFunction<Service> code, Runnable onAdmitted) {
-    this(kept, ownVersion, code, onAdmitted, false);
-  }
-
-  /** See {@link Schema#hasArrivedChecked}. */
-  public Versions(
-      List<Long> kept,
-      long ownVersion,
-      LongFunction<Service> code,
-      Runnable onAdmitted,
-      boolean hasArrivedChecked) {
-    this.hasArrivedChecked = hasArrivedChecked;
     this.onAdmitted = onAdmitted;
     this.kept = List.copyOf(kept);
     this.ownVersion = ownVersion;
@@ -139,10 +126,7 @@ public final class Versions implements Service {
     List<Long> ownFirst = new ArrayList<>(kept);
     ownFirst.remove(Long.valueOf(ownVersion));
     ownFirst.add(0, ownVersion);
-    return Schema.decode(own.schema())
-        .withVersions(ownFirst)
-        .withLineage(CodeHistory.ofArrival(ownVersion, hasArrivedChecked))
-        .encode();
+    return Schema.decode(own.schema()).withVersions(ownFirst).encode();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.understudy.service;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -17,6 +18,7 @@ import dev.understudy.service.schema.Shape;
 import dev.understudy.service.schema.Signature;
 import dev.understudy.service.schema.StoredType;
 import dev.understudy.service.schema.UpgradeRules;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,17 +110,6 @@ class WithdrawnMethodTest {
   }
 
   @Test
-  void aVersionIsStillCheckedOnceALaterOneHasRun() {
-    byte[] schema = withoutNames(1);
-    for (int version = 1; version <= 3; version++) {
-      schema = UpgradeRules.noting(schema, List.of(withoutNames(version)));
-    }
-
-    assertFalse(Schema.decode(schema).lineage().checksLoadsOf(1));
-    assertTrue(Schema.decode(schema).lineage().checksLoadsOf(2));
-  }
-
-  @Test
   void aVersionThatInheritsAnothersDataComesAfterIt() {
     CodeHistory restored =
         Schema.decode(
@@ -127,86 +118,34 @@ class WithdrawnMethodTest {
                     UpgradeRules.noting(withoutNames(1), List.of(withoutNames(1)))))
             .lineage();
 
-    assertTrue(restored.checksLoadsOf(2));
+    assertTrue(restored.isSuperseded(1));
     assertFalse(restored.isSuperseded(2));
   }
 
-  private static Schema arrivedChecked(int version) {
-    return Schema.decode(withoutNames(version)).withLineage(CodeHistory.ofArrival(version, true));
-  }
-
-  private static byte[] leftByAnEarlierLeader() {
-    return Schema.decode(withoutNames(1))
-        .withLineage(
-            new CodeHistory(
-                List.of(1L, 2L, 3L), List.of(), List.of(), List.of(), true, null, List.of()))
-        .encode();
-  }
-
   @Test
-  void underALeaderOfAnEarlierReleaseANodeChecksTheVersionThatIsNewToIt() {
-    CodeHistory told = Schema.decode(leftByAnEarlierLeader()).lineage();
+  void theCurrentVersionIsTheLatestThatNoNodeHasLeft() {
+    byte[] both = UpgradeRules.noting(withoutNames(1), List.of(withoutNames(1), withoutNames(2)));
+    byte[] back = UpgradeRules.notingChange(both, withoutNames(2), withoutNames(1));
 
-    assertTrue(told.settledBy(List.of(arrivedChecked(3))).checksLoadsOf(3));
-    assertFalse(told.settledBy(List.of(Schema.decode(withoutNames(3)))).checksLoadsOf(3));
+    assertTrue(Schema.decode(both).lineage().isCurrent(2));
+    assertFalse(Schema.decode(both).lineage().isCurrent(1));
+    assertTrue(Schema.decode(back).lineage().isCurrent(1));
+    assertFalse(Schema.decode(back).lineage().isCurrent(2));
   }
 
+  /**
+   * Release 0.6 has written this: two versions, both checked, of which the second was withdrawn.
+   */
   @Test
-  void theNextLeaderGoesByTheFirstNodeThatHadEachVersion() {
-    List<byte[]> admitted =
-        List.of(withoutNames(2), arrivedChecked(2).encode(), arrivedChecked(3).encode());
-    CodeHistory settled =
-        Schema.decode(UpgradeRules.noting(leftByAnEarlierLeader(), admitted)).lineage();
+  void aLineageThatListsCheckedVersionsIsReadWhole() {
+    CodeHistory read =
+        Schema.decode(
+                HexFormat.of()
+                    .parseHex(
+                        "01014101016101000f01016b090000000000000100000000000000636f64656373310000000000000000006c696e61676531000002010000000000000002000000000000000000000201000000000000000200000000000000010001020000000000000000000000000000"))
+            .lineage();
 
-    assertFalse(settled.checksLoadsOf(2));
-    assertTrue(settled.checksLoadsOf(3));
-  }
-
-  @Test
-  void aPrimaryOfAnEarlierReleaseDoesNotTurnOffACheckForTheReadersOfItsLog() {
-    byte[] old = leftByAnEarlierLeader();
-    byte[] settled = UpgradeRules.noting(old, List.of(withoutNames(2), arrivedChecked(3).encode()));
-
-    for (byte[] heard :
-        List.of(UpgradeRules.newer(old, settled), UpgradeRules.newer(settled, old))) {
-      assertTrue(Schema.decode(heard).lineage().checksLoadsOf(3));
-      assertFalse(Schema.decode(heard).lineage().checksLoadsOf(2));
-    }
-  }
-
-  @Test
-  void aPartitionThatHeardOnlyAnEarlierReleaseDoesNotTurnOffACheck() {
-    byte[] old = leftByAnEarlierLeader();
-    byte[] settled = UpgradeRules.noting(old, List.of(withoutNames(2), arrivedChecked(3).encode()));
-    byte[] promoted =
-        UpgradeRules.reconciled(List.of(old, new byte[0], settled)).stream()
-            .reduce(withoutNames(3), UpgradeRules::inheriting);
-
-    assertTrue(Schema.decode(promoted).lineage().checksLoadsOf(3));
-    assertFalse(Schema.decode(promoted).lineage().checksLoadsOf(2));
-  }
-
-  @Test
-  void aNewDiskDoesNotChangeWhatIsSettled() {
-    byte[] settled = UpgradeRules.noting(leftByAnEarlierLeader(), List.of(withoutNames(3)));
-
-    assertFalse(
-        Schema.decode(settled).lineage().settledBy(List.of(arrivedChecked(3))).checksLoadsOf(3));
-  }
-
-  @Test
-  void aVersionThatCameUnderAnEarlierReleaseMayMigrateWithoutAMark() {
-    byte[] released =
-        Schema.decode(withoutNames(1))
-            .withLineage(new CodeHistory(List.of(1L, 2L), List.of(), List.of(), List.of()))
-            .encode();
-    byte[] upgraded = UpgradeRules.noting(released, List.of(withoutNames(2), withoutNames(3)));
-    byte[] restored =
-        UpgradeRules.inheriting(
-            UpgradeRules.noting(withoutNames(2), List.of(withoutNames(2))), released);
-
-    assertFalse(Schema.decode(upgraded).lineage().checksLoadsOf(2));
-    assertTrue(Schema.decode(upgraded).lineage().checksLoadsOf(3));
-    assertFalse(Schema.decode(restored).lineage().checksLoadsOf(2));
+    assertEquals(List.of(1L, 2L), read.versions());
+    assertEquals(List.of(2L), read.withdrawn());
   }
 }

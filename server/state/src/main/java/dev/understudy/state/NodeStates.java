@@ -68,7 +68,6 @@ public final class NodeStates implements NodeState {
   /** Whether this version of a store service is the one that wrote the first release's logs. */
   final boolean mayRunLoggedCalls;
 
-  private final Schema ownSchema;
   private volatile boolean mayHoldLaterRows;
   private volatile CodeHistory codeHistory = CodeHistory.NONE;
   private long enabledVersion = Versions.UNNAMED;
@@ -126,7 +125,6 @@ public final class NodeStates implements NodeState {
     this.log = log;
     usesStore = service.usesStore();
     ownVersion = NamedService.versionOf(service);
-    ownSchema = service.description();
     mayRunLoggedCalls = settings.wasLoggedBy(ownVersion);
     idWindowMillis = settings.idWindowMillis();
     mostIdBytes = settings.idBytes();
@@ -199,7 +197,7 @@ public final class NodeStates implements NodeState {
   public void onSchema(byte[] enabledSchema) {
     Schema enabled = Schema.decode(enabledSchema);
     mayHoldLaterRows = !enabled.lineage().codecs().isEmpty();
-    codeHistory = enabled.lineage().settledBy(List.of(ownSchema));
+    codeHistory = enabled.lineage();
     if (!usesStore && enabledVersion != enabled.version()) {
       enabledVersion = enabled.version();
       holdbacks.onNewVersion();

@@ -3,6 +3,7 @@ package dev.understudy.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.api.Migrates;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Service;
 import dev.understudy.service.Services;
@@ -33,6 +34,7 @@ public class HeapMendingTest {
   }
 
   /** It takes what the earlier version saves, and not what it saves itself. */
+  @Migrates
   public static class LoadedOnlyOnce extends NoZeros {
     @Override
     public List<Integer> save() {

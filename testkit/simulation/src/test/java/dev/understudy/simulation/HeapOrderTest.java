@@ -24,6 +24,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No failure or upgrade changes the order that a heap service answers in. */
 public class HeapOrderTest {
@@ -35,7 +36,7 @@ public class HeapOrderTest {
     String all(@Key String key);
   }
 
-  public record Saved(List<Integer> queue, List<Integer> seen) {}
+  public record Saved(List<Integer> queue, Set<Integer> seen) {}
 
   public static class Queue implements Jobs, HeapState<Saved> {
     final ArrayDeque<Integer> queue = new ArrayDeque<>();
@@ -54,7 +55,7 @@ public class HeapOrderTest {
 
     @Override
     public Saved save() {
-      return new Saved(new ArrayList<>(queue), new ArrayList<>(seen));
+      return new Saved(new ArrayList<>(queue), seen);
     }
 
     @Override
@@ -64,7 +65,7 @@ public class HeapOrderTest {
     }
   }
 
-  /** Its hash table lists the same items in another order. */
+  /** Its hash table holds the same items in another order. */
   public static class Roomy extends Queue {
     public Roomy() {
       seen = new HashSet<>(1024);
@@ -102,7 +103,7 @@ public class HeapOrderTest {
     }
   }
 
-  /** A right service that saves and loads just as a queue that loads backwards does. */
+  /** It lists a hash table, which comes back just as a queue that loads backwards does. */
   public static class OneBucket implements Jobs, HeapState<List<Integer>> {
     private record Job(int number) {
       @Override
@@ -139,6 +140,14 @@ public class HeapOrderTest {
     }
   }
 
+  /** The same service, once it saves its list in one order. */
+  public static class SortedBucket extends OneBucket {
+    @Override
+    public List<Integer> save() {
+      return super.save().stream().sorted().toList();
+    }
+  }
+
   private static final BoundService QUEUE = Services.bind(Queue.class);
 
   private HeapRig rig;
@@ -171,6 +180,7 @@ public class HeapOrderTest {
     rig.awaitWhole();
     rig.nodes.get(primary).kill();
 
+    assertEquals("[1, 2, 3, 4, 5, 6, 7, 8, 9]", seen);
     assertEquals(seen, rig.call("all", "k"));
     rig.run(3);
     assertEquals(List.of(), rig.alarms);
@@ -204,8 +214,8 @@ public class HeapOrderTest {
   }
 
   @Test
-  void aHashTableThatPassesForAQueueIsServedWithoutAnOperator() {
-    BoundService table = Services.bind(OneBucket.class);
+  void aHashTableThatIsSavedSortedIsServedWithoutAnOperator() {
+    BoundService table = Services.bind(SortedBucket.class);
     rig = new HeapRig(QUEUE, table);
     Object seen = push(5);
     int primary = copyToBackups(2, table);
@@ -220,23 +230,13 @@ public class HeapOrderTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 2", "2, 2", "1, 5", "2, 5"})
-  void copiesThatLoadAQueueBackwardsAnswerInTheOrderThatWasSaved(int copies, int jobs) {
-    BoundService backwards = Services.bind(LoadingBackwards.class);
-    rig = new HeapRig(QUEUE, backwards);
-    Object seen = push(jobs);
-    int primary = copyToBackups(copies, backwards);
-
-    rig.nodes.get(primary).kill();
-    assertEquals(seen, rig.call("all", "k"));
-
-    rig.restartAll(backwards);
-    assertEquals(seen, rig.call("all", "k"));
-    assertEquals(List.of(), rig.alarms);
+  @ValueSource(classes = {LoadingBackwards.class, OneBucket.class})
+  void aListThatComesBackBackwardsShowsAtTheSecondWrite(Class<?> code) {
+    assertAlwaysAnswers("[2]", Services.bind(code));
   }
 
   @Test
-  void soDoesANewVersionThatLoadsItBackwards() {
+  void aNewVersionThatLoadsAQueueBackwardsIsNotUsed() {
     BoundService backwards = Services.bind(LoadingBackwards.class);
     rig = new HeapRig(QUEUE, new Versions(List.of(1L), 1, name -> QUEUE, () -> {}));
     Object seen = push(5);
@@ -248,8 +248,8 @@ public class HeapOrderTest {
   }
 
   @Test
-  void aHashTableThatPassesForAQueueRaisesNoAlarm() {
-    BoundService table = Services.bind(OneBucket.class);
+  void aHashTableThatIsSavedSortedRaisesNoAlarm() {
+    BoundService table = Services.bind(SortedBucket.class);
     rig = new HeapRig(QUEUE, table);
     push(5);
 

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.HeapState;
 import dev.understudy.api.Key;
+import dev.understudy.api.Migrates;
 import dev.understudy.api.Read;
 import dev.understudy.api.Write;
 import dev.understudy.service.BoundService;
@@ -346,6 +347,7 @@ public class HeapReplicasTest {
   }
 
   /** Its load marks a state once, and later versions may rely on that. */
+  @Migrates
   public static class Migrating extends Plain {
     @Override
     public void load(List<Integer> state) {

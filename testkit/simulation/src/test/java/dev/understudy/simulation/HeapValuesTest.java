@@ -340,12 +340,13 @@ public class HeapValuesTest {
   }
 
   @Test
-  void aSaveThatTidiesItsFieldsStopsNoReplica() {
+  void aSaveThatCountsItselfHasItsWritesDroppedAndStopsNoReplica() {
     BoundService tidy = Services.bind(Tidy.class);
     rig = new HeapRig(tidy, tidy);
-    assertEquals(1L, rig.call("add", "k", 1));
+    String answer = String.valueOf(rig.call("add", "k", 1));
     rig.run(5);
 
+    assertTrue(answer.contains("save adds something of its own; it changed nothing"), answer);
     assertEquals(List.of(), rig.alarms);
   }
 
@@ -375,7 +376,7 @@ public class HeapValuesTest {
   }
 
   @Test
-  void norDoesItAfterAFailoverACopyOrARestart() {
+  void aSaveThatTidiesItsFieldsStopsNoReplicaAfterAFailoverACopyOrARestart() {
     BoundService sealing = Services.bind(Sealing.class);
     rig = new HeapRig(sealing, sealing);
     int offers = 0;
@@ -392,22 +393,6 @@ public class HeapValuesTest {
       }
       fault.run();
     }
-
-    assertEquals(List.of(), rig.alarms);
-  }
-
-  @Test
-  void norDoesASaveThatChangesItsFieldsEveryTime() {
-    BoundService tidy = Services.bind(Tidy.class);
-    rig = new HeapRig(tidy, tidy);
-    assertEquals(1L, rig.call("add", "k", 1));
-    int backup = (rig.primary() + 1) % 3;
-    rig.nodes.get(backup).wipe();
-    rig.start(backup, tidy);
-    rig.run(5);
-    rig.nodes.get(rig.primary()).kill();
-    assertEquals(2L, rig.call("add", "k", 1));
-    rig.run(5);
 
     assertEquals(List.of(), rig.alarms);
   }

@@ -33,8 +33,8 @@ class InheritedVersionsTest {
 
   /** The cluster gets what a restore gives it: a state of version 1, and the backup's lineage. */
   private static void assertLossIsRefusedAfterInheriting(CodeHistory saved) {
-    NamedService first = new NamedService(SOUND, 1, true);
-    NamedService second = new NamedService(LOSSY, 2, true);
+    NamedService first = new NamedService(SOUND, 1);
+    NamedService second = new NamedService(LOSSY, 2);
     try (HeapRig rig = new HeapRig(SOUND, first)) {
       assertNull(rig.call("add", "ann", "three"));
       rig.restartAll(second);
@@ -53,8 +53,7 @@ class InheritedVersionsTest {
   @Test
   void aLossyLoadIsRefusedAfterARestore() {
     assertLossIsRefusedAfterInheriting(
-        new CodeHistory(
-            List.of(1L, 2L), List.of(), List.of(), List.of(2L), false, null, List.of()));
+        new CodeHistory(List.of(1L, 2L), List.of(), List.of(), null, List.of()));
   }
 
   @Test
@@ -64,14 +63,13 @@ class InheritedVersionsTest {
 
   @Test
   void soItIsIfAnArchiveSawTheVersionArriveUnderSuchAManager() {
-    Schema own = Schema.decode(new NamedService(LOSSY, 2, true).schema());
+    Schema own = Schema.decode(new NamedService(LOSSY, 2).schema());
     byte[] before = withLineage(own, ofAnEarlierRelease(1L)).encode();
     byte[] after = withLineage(own, ofAnEarlierRelease(1L, 2L)).encode();
     assertLossIsRefusedAfterInheriting(Schema.decode(UpgradeRules.newer(before, after)).lineage());
   }
 
   private static CodeHistory ofAnEarlierRelease(Long... versions) {
-    return new CodeHistory(
-        List.of(versions), List.of(), List.of(), List.of(), true, null, List.of());
+    return new CodeHistory(List.of(versions), List.of(), List.of(), null, List.of());
   }
 }

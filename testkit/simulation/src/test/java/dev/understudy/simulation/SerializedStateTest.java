@@ -16,29 +16,25 @@ import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
-/** Java's serialization writes a hash table's layout along with its content. */
+/** Bytes must come back the same, also those of Java's serialization. */
 class SerializedStateTest {
   interface Tags {
     @Write
     int add(@Key String user, int item);
   }
 
-  record Saved(byte[] table, int saves) {}
+  record Saved(byte[] table) {}
 
   static class Table implements Tags, KeyState<Saved> {
-    Map<Object, Object> items = new HashMap<>();
-
-    /** Stands in for a note of the time. */
-    private int saves;
+    Map<Object, Object> items = new TreeMap<>();
 
     @Override
     public int add(String user, int item) {
-      items.put(item, new HashSet<>(Set.of("tag" + item)));
+      items.put(item, "tag" + item);
       return items.size();
     }
 
@@ -50,7 +46,7 @@ class SerializedStateTest {
       } catch (IOException failure) {
         throw new UncheckedIOException(failure);
       }
-      return new Saved(bytes.toByteArray(), ++saves);
+      return new Saved(bytes.toByteArray());
     }
 
     @Override
@@ -64,14 +60,10 @@ class SerializedStateTest {
     }
   }
 
-  /** Its items land in other buckets, as enum constants do in another process. */
-  static final class Rehashed extends Table {
-    @Override
-    public void load(Saved saved) {
-      super.load(saved);
-      Map<Object, Object> loaded = items;
+  /** Serialization writes the number of its buckets, which loading changes. */
+  static final class Hashed extends Table {
+    Hashed() {
       items = new HashMap<>(1024);
-      items.putAll(loaded);
     }
   }
 
@@ -79,7 +71,7 @@ class SerializedStateTest {
     @Override
     public void load(Saved saved) {
       super.load(saved);
-      items.put(14, new HashSet<>(Set.of("tag00")));
+      items.put(14, "tag00");
     }
   }
 
@@ -93,22 +85,23 @@ class SerializedStateTest {
   }
 
   @Test
-  void aTableGrowsThroughTheSizesAtWhichALoadedOneHasMoreBuckets() {
+  void aTreeComesBackTheSame() {
     try (HeapRig rig = withItems(49)) {
       assertEquals(50, rig.call("add", "bob", 0));
     }
   }
 
   @Test
-  void aNewVersionMayHoldItInAnotherOrder() {
-    try (HeapRig rig = withItems(8)) {
-      rig.restartAll(new NamedService(Services.bind(Rehashed.class), 2));
-      assertEquals(9, rig.call("add", "bob", 0));
+  void aHashTableDoesNotAndItsWriteIsDropped() {
+    BoundService service = Services.bind(Hashed.class);
+    try (HeapRig rig = new HeapRig(service, service)) {
+      String answer = rig.call("add", "bob", 0).toString();
+      assertTrue(answer.contains("in the values or the order of table:"), answer);
     }
   }
 
   @Test
-  void butMayNotChangeAValue() {
+  void aNewVersionMayNotChangeAValue() {
     try (HeapRig rig = withItems(8)) {
       rig.restartAll(new NamedService(Services.bind(Lossy.class), 2));
       String answer = rig.call("add", "bob", 0).toString();

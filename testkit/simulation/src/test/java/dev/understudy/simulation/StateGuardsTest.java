@@ -19,10 +19,12 @@ import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
 import dev.understudy.simulation.NoteVersions.Keeping;
+import dev.understudy.simulation.NoteVersions.KeepingHeap;
 import dev.understudy.simulation.NoteVersions.Note;
 import dev.understudy.simulation.NoteVersions.Notes;
 import dev.understudy.simulation.NoteVersions.Page;
 import dev.understudy.simulation.NoteVersions.Unstarring;
+import dev.understudy.simulation.NoteVersions.UnstarringHeap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -127,14 +129,14 @@ class StateGuardsTest {
   }
 
   @Test
-  void aKeyKeepsItsOrderThoughLoadReversesIt() {
+  void aLoadThatReversesAQueueShowsAtTheSecondWrite() {
     try (HeapRig rig = rigOf(Reversing.class)) {
-      List<String> notes = List.of("a", "b", "c", "d", "e");
-      notes.forEach(note -> rig.call("add", "ann", note));
-      assertEquals(notes, rig.call("all", "ann"));
+      rig.call("add", "ann", "a");
+      String answer = String.valueOf(rig.call("add", "ann", "b"));
+      assertTrue(answer.contains("the order of the state:"), answer);
       rig.restartAll(Services.bind(Reversing.class));
 
-      assertEquals(notes, rig.call("all", "ann"));
+      assertEquals(List.of("a"), rig.call("all", "ann"));
     }
   }
 
@@ -165,7 +167,7 @@ class StateGuardsTest {
   @Migrates
   static final class MigratingKeys extends Unstarring implements KeyState<Page> {}
 
-  static final class TitlingKeys extends Keeping implements KeyState<Page> {
+  static class TitlingKeys extends Keeping implements KeyState<Page> {
     TitlingKeys() {
       title = Optional.of("untitled");
     }
@@ -176,7 +178,13 @@ class StateGuardsTest {
     }
   }
 
-  static final class SortingKeys extends Keeping implements KeyState<Page> {
+  @Migrates
+  static final class MarkedTitlingKeys extends TitlingKeys {}
+
+  @Migrates
+  static final class MarkedSortingKeys extends SortingKeys {}
+
+  static class SortingKeys extends Keeping implements KeyState<Page> {
     @Override
     public void load(Page saved) {
       super.load(saved);
@@ -312,6 +320,9 @@ class StateGuardsTest {
     }
   }
 
+  @Migrates
+  static final class MarkedFilling extends Filling {}
+
   static final class FillingAndSorting extends Filling {
     @Override
     public void load(Diary saved) {
@@ -321,17 +332,19 @@ class StateGuardsTest {
   }
 
   @Test
-  void aFlattenedTableIsNotTakenForAnEquallyLongList() {
+  void aFlattenedTableMustKeepItsOrderLikeAnyList() {
     String answers = afterUpgrade(Flattening.class, FlatteningWider.class, "a", "p", "ab");
 
-    assertTrue(answers.endsWith("[+a, +p, +ab, +z]"), answers);
+    assertTrue(answers.contains("stored values of notes,"), answers);
+    assertTrue(answers.endsWith("[+a, +p, +ab]"), answers);
   }
 
   @Test
-  void aTimeMayBeNotedAsAnyNumberOrWithinAText() {
+  void aNotedTimeMustStayLikeAnyValue() {
     String answers = afterUpgrade(Dating.class, DatingLater.class, "a");
 
-    assertTrue(answers.endsWith("[a, z]"), answers);
+    assertTrue(answers.contains("stored values of second,"), answers);
+    assertTrue(answers.endsWith("[a]"), answers);
   }
 
   @Test
@@ -344,10 +357,18 @@ class StateGuardsTest {
   @Test
   void aFilledFieldHidesNoLostOrder() {
     String sorted = afterUpgrade(Dating.class, FillingAndSorting.class, "c", "a", "b");
-    String kept = afterUpgrade(Dating.class, Filling.class, "c", "a", "b");
 
-    assertTrue(sorted.contains("stored values of lines,"), sorted);
-    assertTrue(kept.endsWith("[c, a, b, z]"), kept);
+    assertTrue(sorted.contains("stored values of lines.text,"), sorted);
+  }
+
+  @Test
+  void toFillAFieldTakesTheMark() {
+    String unmarked = afterUpgrade(Dating.class, Filling.class, "c", "a", "b");
+    String marked = afterUpgrade(Dating.class, MarkedFilling.class, "c", "a", "b");
+
+    assertTrue(unmarked.contains("stored values of lines.tries,"), unmarked);
+    assertTrue(unmarked.endsWith("[c, a, b]"), unmarked);
+    assertEquals("null [c, a, b, z]", marked);
   }
 
   @Test
@@ -365,12 +386,13 @@ class StateGuardsTest {
     }
   }
 
-  @Test
-  void aWriteWhoseOrderLoadLosesIsDropped() {
-    try (HeapRig rig = withOneNote(SortingKeys.class)) {
+  @ParameterizedTest
+  @ValueSource(classes = {SortingKeys.class, MarkedSortingKeys.class})
+  void aWriteWhoseOrderLoadLosesIsDropped(Class<?> kind) {
+    try (HeapRig rig = withOneNote(kind)) {
       String answer = String.valueOf(rig.call("add", "ann", "a"));
 
-      assertTrue(answer.contains("load changes the order of notes"), answer);
+      assertTrue(answer.contains("the order of notes.text:"), answer);
       assertEquals(List.of("abc3"), rig.call("all", "ann"));
     }
   }
@@ -381,7 +403,7 @@ class StateGuardsTest {
       rig.call("add", "ann", "a");
       rig.restartAll(lastOf(KeepingKeys.class, SortingKeys.class));
       String answer = String.valueOf(rig.call("add", "ann", "z"));
-      assertTrue(answer.contains("stored values of notes,"), answer);
+      assertTrue(answer.contains("stored values of notes.text,"), answer);
       rig.restartAll(lastOf(KeepingKeys.class));
 
       assertEquals(List.of("abc3", "a1"), rig.call("all", "ann"));
@@ -389,23 +411,72 @@ class StateGuardsTest {
   }
 
   @Test
-  void aListOfAHashTableMayComeBackInAnotherOrder() {
+  void aWriteIsDroppedIfItsListOfAHashTableComesBackInAnotherOrder() {
     try (HeapRig rig = withOneNote(Hashing.class)) {
-      List.of("pear", "fig", "plum").forEach(note -> rig.call("add", "ann", note));
-      rig.restartAll(lastOf(Hashing.class, Hashing.class));
-      rig.call("add", "ann", "lime");
+      List.of("pear", "fig").forEach(note -> rig.call("add", "ann", note));
+      String answer = String.valueOf(rig.call("add", "ann", "plum"));
 
-      assertEquals(List.of("abc", "pear", "fig", "plum", "lime"), rig.call("all", "ann"));
+      assertTrue(answer.contains("differs once it is loaded"), answer);
+      assertEquals(List.of("abc", "pear", "fig"), rig.call("all", "ann"));
     }
   }
 
   @Test
-  void aFilledFieldAndALaterTimeAreNoLoss() {
+  void aMarkedVersionMayFillAFieldAndChangeATime() {
     try (HeapRig rig = withOneNote(KeepingKeys.class)) {
-      rig.restartAll(lastOf(KeepingKeys.class, TitlingKeys.class));
+      rig.restartAll(lastOf(KeepingKeys.class, MarkedTitlingKeys.class));
       rig.call("add", "ann", "d");
 
       assertEquals(List.of("abc3", "d1"), rig.call("all", "ann"));
+    }
+  }
+
+  static final class NeverSaving extends Keeping implements KeyState<Page> {
+    @Override
+    public Page save() {
+      throw new IllegalStateException("not yet written");
+    }
+  }
+
+  @Test
+  void aReadNeedsOnlyLoad() {
+    String answers = afterUpgrade(KeepingKeys.class, NeverSaving.class, "abc");
+
+    assertTrue(answers.endsWith("not yet written; it changed nothing [abc3]"), answers);
+  }
+
+  @Test
+  void theFirstVersionThatAClusterKnowsIsCheckedLikeAnyOther() {
+    assertRowsOfOtherCodeAreReadAndKept(KeepingKeys.class, UnstarringKeys.class);
+    assertRowsOfOtherCodeAreReadAndKept(KeepingHeap.class, UnstarringHeap.class);
+  }
+
+  private static void assertRowsOfOtherCodeAreReadAndKept(Class<?> sound, Class<?> lossy) {
+    try (HeapRig rig = withOneNote(sound)) {
+      rig.restartAll(lastOf(lossy));
+      String answer = String.valueOf(rig.call("add", "ann", "d"));
+      assertTrue(answer.contains("stored values of notes.stars"), answer);
+      assertEquals(List.of("abc1"), rig.call("all", "ann"));
+      rig.restartAll(lastOf(sound));
+
+      assertEquals(List.of("abc3"), rig.call("all", "ann"));
+    }
+  }
+
+  static final class DrainingAndForgetting extends ChangingSaveTest.Draining
+      implements KeyState<Page> {
+    @Override
+    public void load(Page saved) {
+      saved.notes().stream().limit(1).forEach(notes::add);
+    }
+  }
+
+  @Test
+  void aSaveThatEmptiesItsInstanceHidesNoLossOfAWrite() {
+    try (HeapRig rig = withOneNote(DrainingAndForgetting.class)) {
+      String answer = String.valueOf(rig.call("add", "ann", "d"));
+
+      assertTrue(answer.contains("load does not take all"), answer);
     }
   }
 

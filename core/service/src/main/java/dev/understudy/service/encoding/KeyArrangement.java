@@ -46,7 +46,7 @@ public enum KeyArrangement {
   }
 
   /** That of the count which has just been read from a position. */
-  static KeyArrangement ofCount(Decoder in, int start) {
+  public static KeyArrangement ofCount(Decoder in, int start) {
     int padding = 0;
     for (int at = in.position() - 1; at > start && (in.array()[at] & (GOES_ON - 1)) == 0; at--) {
       padding++;

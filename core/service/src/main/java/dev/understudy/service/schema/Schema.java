@@ -30,8 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param codecs what the service's codecs store, or null if an earlier release made the schema.
  *     They are encoded among the versions, in whole longs, so that its clients pass over them.
  * @param statesSameOrder whether the interface is marked {@code SameParameterOrder}
- * @param lineage empty, except in an enabled schema, in {@link UpgradeRules#vouchedFor} and for
- *     {@link #hasArrivedChecked}
+ * @param lineage empty, except in an enabled schema and in {@link UpgradeRules#vouchedFor}
  * @param groupsAreKeys whether the class is marked {@code GroupsAreKeys}
  */
 public record Schema(
@@ -148,11 +147,6 @@ public record Schema(
             .map(StoredType::shape)
             .findAny()
             .orElse(null);
-  }
-
-  /** For a node's own: whether it has had its version only under releases that check loads. */
-  public boolean hasArrivedChecked() {
-    return lineage.checked().contains(version());
   }
 
   /** The version of the code to run. */

@@ -3,10 +3,8 @@ package dev.understudy.service.schema;
 import dev.understudy.service.Versions;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -187,8 +185,7 @@ public final class UpgradeRules {
   public static byte[] noting(byte[] enabledSchema, List<byte[]> nodeSchemas) {
     List<Schema> nodes = nodeSchemas.stream().map(Schema::decode).toList();
     return extended(
-        enabledSchema,
-        own -> nodes.stream().map(CodeHistory::of).reduce(own.settledBy(nodes), CodeHistory::and));
+        enabledSchema, own -> nodes.stream().map(CodeHistory::of).reduce(own, CodeHistory::and));
   }
 
   /** An enabled schema, once a node has changed its own. A new node has had an empty one. */
@@ -223,21 +220,6 @@ public final class UpgradeRules {
     return schema.withLineage(schema.lineage().after(earlier));
   }
 
-  /**
-   * An enabled schema, for data from another cluster. Where that cluster could not say whether a
-   * version is checked, it is.
-   */
-  public static byte[] receiving(byte[] enabledSchema, byte[] savedSchema) {
-    CodeHistory saved = lineageOf(savedSchema);
-    return saved.isUnsettled()
-        ? extended(enabledSchema, saved.checking(saved.versions())::and)
-        : inheriting(enabledSchema, savedSchema);
-  }
-
-  private static CodeHistory lineageOf(byte[] schema) {
-    return schema.length == 0 ? CodeHistory.NONE : Schema.decode(schema).lineage();
-  }
-
   /** An enabled schema, with the lineage of another put before its own. */
   public static byte[] inheriting(byte[] enabledSchema, byte[] otherSchema) {
     return otherSchema.length == 0
@@ -253,45 +235,9 @@ public final class UpgradeRules {
     if (Arrays.equals(known, other)) {
       return known;
     }
-    List<byte[]> both = reconciled(List.of(known, other));
-    byte[] joined =
-        Schemas.objectionToData(known, other) == null
-            ? inheriting(both.get(0), both.get(1))
-            : inheriting(both.get(1), both.get(0));
-    if (both.stream().allMatch(each -> lineageOf(each).isUnsettled())) {
-      Schema schema = Schema.decode(joined);
-      return schema.withLineage(schema.lineage().unsettled()).encode();
-    }
-    return joined;
-  }
-
-  /**
-   * What one cluster has told its readers, with each version checked if any of them says so. A
-   * process of e2c9c0e7 names versions, but cannot tell which are checked.
-   */
-  public static List<byte[]> reconciled(List<byte[]> told) {
-    List<Optional<Schema>> schemas =
-        told.stream()
-            .map(each -> Optional.of(each).filter(it -> it.length > 0).map(Schema::decode))
-            .toList();
-    List<Long> checked =
-        schemas.stream()
-            .flatMap(Optional::stream)
-            .flatMap(each -> each.lineage().checked().stream())
-            .distinct()
-            .toList();
-    return IntStream.range(0, told.size())
-        .mapToObj(
-            at -> schemas.get(at).flatMap(each -> checking(each, checked)).orElse(told.get(at)))
-        .toList();
-  }
-
-  /** Empty if that changes nothing. */
-  private static Optional<byte[]> checking(Schema schema, List<Long> versions) {
-    CodeHistory next = schema.lineage().checking(versions);
-    return next.equals(schema.lineage())
-        ? Optional.empty()
-        : Optional.of(schema.withLineage(next).encode());
+    return Schemas.objectionToData(known, other) == null
+        ? inheriting(known, other)
+        : inheriting(other, known);
   }
 
   private static byte[] extended(byte[] enabledSchema, UnaryOperator<CodeHistory> extension) {
@@ -304,8 +250,7 @@ public final class UpgradeRules {
         new CodeHistory(
                 all.versions(),
                 all.codecs().stream().filter(each -> !areEnabled(each, enabled)).toList(),
-                all.writes().stream().filter(each -> isBeyond(each, enabled)).toList(),
-                all.checked())
+                all.writes().stream().filter(each -> isBeyond(each, enabled)).toList())
             .after(enabled.lineage().earlier())
             .withdrawing(all.withdrawn());
     return needed.equals(enabled.lineage()) ? enabledSchema : enabled.withLineage(needed).encode();

@@ -158,19 +158,6 @@ class StateCodecTest {
   }
 
   @Test
-  void contentIsTheSameInAnyOrderButNotInAnotherPlaceOrNumber() {
-    StateCodec lists = codec("lists");
-    byte[] saved = lists.encode(List.of(List.of("a", "b", "b"), List.of("c")));
-
-    assertTrue(
-        lists.sameContent(saved, lists.encode(List.of(List.of("c"), List.of("b", "a", "b")))));
-    assertFalse(
-        lists.sameContent(saved, lists.encode(List.of(List.of("a", "b"), List.of("b", "c")))));
-    assertFalse(
-        lists.sameContent(saved, lists.encode(List.of(List.of("a", "a", "b"), List.of("c")))));
-  }
-
-  @Test
   void aStateIsReadWithAndWithoutALaterField() {
     Set<String> names = new LinkedHashSet<>(List.of("b", "a"));
     byte[] old = codec("before").encode(new Before(names));
@@ -180,8 +167,6 @@ class StateCodecTest {
     assertEquals(new Before(names), codec("before").decode(later));
     assertTrue(codec("before").hasLaterFields(later));
     assertFalse(codec("before").hasLaterFields(old));
-    assertFalse(codec("before").sameContent(old, later));
-    assertTrue(
-        codec("before").sameContent(old, codec("before").encode(new Before(Set.of("a", "b")))));
+    assertEquals("the state", StateDifference.fieldOf(codec("before").shape(), old, later));
   }
 }

@@ -360,7 +360,7 @@ final class Registrar {
     if (schemas.stream().allMatch(schema -> Arrays.equals(schema, state.enabledSchema()))) {
       return;
     }
-    // A leader of an earlier release has left the lineage unsettled.
+    // A leader of an earlier release may have kept no lineage.
     enable(withAllAdmitted(round), round);
     byte[] enabled = enabledSchema(round);
     if (enable(UpgradeRules.succeeding(Schemas.toEnable(schemas, enabled), enabled), round)) {
@@ -397,7 +397,7 @@ final class Registrar {
 
   /** Takes over the lineage of a backup whose rows are about to be loaded. */
   void inherit(byte[] savedSchema, Round round) {
-    enable(UpgradeRules.receiving(enabledSchema(round), savedSchema), round);
+    enable(UpgradeRules.inheriting(enabledSchema(round), savedSchema), round);
   }
 
   /** Returns whether that is a change. */

@@ -10,6 +10,7 @@ import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.state.machine.AskStation;
+import dev.understudy.state.machine.CheckStates;
 import dev.understudy.state.machine.ListFailed;
 import dev.understudy.state.machine.ListJobFailures;
 import dev.understudy.state.machine.ListPutOff;
@@ -77,6 +78,7 @@ public final class RestoreCalls implements Channel.Handler<CallMessage>, Caller 
               : asked instanceof ListFailed
                   || asked instanceof ListPutOff
                   || asked instanceof TryLoad
+                  || asked instanceof CheckStates
                   || asked instanceof ReadJob
                   || asked instanceof ListJobFailures
                   || asked instanceof AskStation;

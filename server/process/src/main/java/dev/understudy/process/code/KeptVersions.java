@@ -29,13 +29,11 @@ import java.util.stream.Stream;
  * are loaded at their first use, when a deployment may have replaced the jar.
  *
  * <p>{@code versions/NAME} holds the entries of the class path, as 0, 1 and so on. Its file {@code
- * class.txt} names the service's class, and an empty file {@code checked} says that a release which
- * checks loads has made it. It is made as {@code versions/draft}. {@code versions/first.txt} names
- * the version for what the first release logged.
+ * class.txt} names the service's class. It is made as {@code versions/draft}. {@code
+ * versions/first.txt} names the version for what the first release logged.
  */
 public final class KeptVersions {
   private static final String CLASS = "class.txt";
-  private static final String CHECKED = "checked";
   private static final String NAME = "\\p{XDigit}{16}";
   private static final String MEND_FIRST =
       "Write into it the name of the first version that this node ran, or delete it if the cluster never ran release 0.1.0";
@@ -79,14 +77,7 @@ public final class KeptVersions {
                 wanted,
                 absent ->
                     new ReloadingService(versions.load(absent, absent == version), generations)),
-        () -> versions.onAdmitted(version),
-        hasArrivedChecked(nodeDirectory, version));
-  }
-
-  /** False if an earlier release has kept that version here. */
-  public static boolean hasArrivedChecked(Path nodeDirectory, long version) {
-    Path home = new KeptVersions(nodeDirectory, Map.of()).homeOf(version);
-    return !DurableFiles.exists(home) || DurableFiles.exists(home.resolve(CHECKED));
+        () -> versions.onAdmitted(version));
   }
 
   /**
@@ -122,7 +113,6 @@ public final class KeptVersions {
     deleteTree(draft);
     copy(classpath, draft);
     write(draft.resolve(CLASS), className.getBytes(UTF_8));
-    write(draft.resolve(CHECKED), new byte[0]);
     long version = Classpath.version(className, entriesIn(draft));
     if (isIntact(version)) {
       deleteTree(draft);

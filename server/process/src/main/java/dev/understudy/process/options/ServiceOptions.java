@@ -116,10 +116,7 @@ public final class ServiceOptions {
     if (!bound.usesStore()) {
       return KeptVersions.open(nodeDirectory, bound, entries().toList(), generations);
     }
-    return new NamedService(
-        new ReloadingService(bound, generations),
-        version,
-        KeptVersions.hasArrivedChecked(nodeDirectory, version));
+    return new NamedService(new ReloadingService(bound, generations), version);
   }
 
   /** The schema that a node with these options would register with. */

@@ -143,9 +143,8 @@ public class ReloadingServiceTest {
   @Test
   void aHostedInstanceJudgesItsSavedStatesAsAPlainOneDoes() throws IOException {
     StateCheck check = host("OnHeap").service.open(UNUSED).check();
-    byte[] zero = {0};
 
-    assertEquals("the state", check.change(new byte[] {2}, zero, zero, zero).lostValues());
+    assertEquals("the state", check.differingField(new byte[] {2}, new byte[] {0}));
     assertTrue(check.migrates);
   }
 }

@@ -68,6 +68,9 @@ final class HeapCall extends RowCall {
       requireNotRefused();
       heap.load(enabledVersion, requests.isEmpty());
     }
+    if (!onlyReads(requests) || requests.get(0).handler() instanceof TryLoadHandler) {
+      heap.requireStoredIsKept();
+    }
     long resultBytes = 0;
     for (Request request : requests) {
       if (failure != null) {

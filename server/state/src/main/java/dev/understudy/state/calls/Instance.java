@@ -17,6 +17,7 @@ import dev.understudy.state.rows.Groups;
 import dev.understudy.state.rows.GuardedStore;
 import dev.understudy.state.saved.HeapMachine;
 import dev.understudy.state.saved.KeyMachine;
+import dev.understudy.state.saved.Saving;
 import dev.understudy.state.work.Invocation;
 import java.util.Collections;
 import java.util.List;
@@ -77,6 +78,9 @@ final class Instance {
 
   byte[] run(Request request) {
     if (request.handler() instanceof TryLoadHandler) {
+      return new byte[0];
+    } else if (request.handler() instanceof CheckStatesHandler check) {
+      check.states().forEach(state -> Saving.rehearseWrite(service, state));
       return new byte[0];
     }
     return request.isWrite() && !request.write().onlyReads()
@@ -182,12 +186,11 @@ final class Instance {
   }
 
   private StateMachine open() {
-    var events = shared.host.events();
     if (service instanceof Versions versions) {
-      return new HeapMachine(versions, store, CallRows::new, events::lineage);
+      return new HeapMachine(versions, store, CallRows::new);
     }
     return service.hasKeyState()
-        ? new KeyMachine(service, store, CallRows::new, events::lineage)
+        ? new KeyMachine(service, store, CallRows::new)
         : service.open(store);
   }
 

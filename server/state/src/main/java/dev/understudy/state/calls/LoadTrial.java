@@ -88,12 +88,9 @@ final class LoadTrial implements WorkQueue.Task {
       GroupTable copy = new GroupTable(shared.tableSeed);
       new HeapRows(copy.rows(SystemGroups.heapState())).write(saved.version(), saved.state());
       HeapMachine heap =
-          new HeapMachine(
-              Versions.of(shared.host.service()),
-              new GuardedStore(copy),
-              copy,
-              shared.host.events()::lineage);
+          new HeapMachine(Versions.of(shared.host.service()), new GuardedStore(copy), copy);
       heap.load(version, true);
+      heap.requireStoredIsKept();
       part = 1;
       heap.save();
     }

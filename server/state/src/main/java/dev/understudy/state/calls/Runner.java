@@ -434,6 +434,9 @@ final class Runner {
   }
 
   String methodOf(Request request) {
-    return shared.host.service().methodOf(request.bytes(), request.offset(), request.length());
+    // Without a call of the service, a command only loads its states.
+    return request.length() == 0
+        ? "load"
+        : shared.host.service().methodOf(request.bytes(), request.offset(), request.length());
   }
 }

@@ -4,6 +4,7 @@ import dev.understudy.protocol.Effect;
 import dev.understudy.service.rows.KeyedStore;
 import dev.understudy.service.rows.SystemRows;
 import dev.understudy.state.machine.AskStation;
+import dev.understudy.state.machine.CheckStates;
 import dev.understudy.state.machine.Deliver;
 import dev.understudy.state.machine.ExpireEvents;
 import dev.understudy.state.machine.Fire;
@@ -150,6 +151,8 @@ interface SystemHandler {
       return new VisitHandler(doubtful.visit(), doubtful);
     } else if (command instanceof TryLoad) {
       return new TryLoadHandler();
+    } else if (command instanceof CheckStates check) {
+      return new CheckStatesHandler(check.states());
     } else if (command instanceof ReadJob read) {
       return onRows(read::runOn);
     } else if (command instanceof ListJobFailures list) {

@@ -19,6 +19,7 @@ final class SystemCodec {
           kind("EXP1", ExpireEvents.class),
           kind("DUE1", ListDue.class),
           kind("LOA1", TryLoad.class),
+          kind("CHK1", CheckStates.class),
           kind("VIT1", VisitIfThere.class),
           kind("DUM1", ListDueMessages.class),
           kind("FIR1", Fire.class),

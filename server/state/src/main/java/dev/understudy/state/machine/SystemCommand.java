@@ -39,6 +39,7 @@ public sealed interface SystemCommand
         Visit,
         VisitIfThere,
         TryLoad,
+        CheckStates,
         ReadJob,
         ListJobFailures,
         MarkJob,

@@ -1,7 +1,7 @@
 package dev.understudy.state.machine;
 
 /**
- * Has a standby's heap service load its state, as its first call would. The result is empty unless
- * that fails.
+ * Has a standby's heap service load and check its state, as its first write would. The result is
+ * empty unless that fails.
  */
 public record TryLoad() implements SystemCommand {}

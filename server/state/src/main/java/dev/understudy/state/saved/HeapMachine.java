@@ -6,11 +6,9 @@ import dev.understudy.service.StateMachine;
 import dev.understudy.service.Versions;
 import dev.understudy.service.call.DroppedResults;
 import dev.understudy.service.rows.SystemGroups;
-import dev.understudy.service.schema.CodeHistory;
 import dev.understudy.service.schema.Schema;
 import dev.understudy.state.rows.Groups;
 import java.util.Objects;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,15 +19,14 @@ public final class HeapMachine implements StateMachine {
   private final Versions versions;
   private final Store store;
   private final HeapRows rows;
-  private final Supplier<CodeHistory> lineage;
   private long version;
   private @Nullable StateMachine instance;
   private @Nullable Schema schema;
+  private boolean isChecked;
   private volatile int stateBytes;
   private volatile HeapRows.@Nullable Saved beingUpgraded;
 
-  public HeapMachine(Versions versions, Store store, Groups groups, Supplier<CodeHistory> lineage) {
-    this.lineage = lineage;
+  public HeapMachine(Versions versions, Store store, Groups groups) {
     this.versions = versions;
     this.store = store;
     rows = new HeapRows(groups.rows(SystemGroups.heapState()));
@@ -62,20 +59,27 @@ public final class HeapMachine implements StateMachine {
       instance = code().open(store);
     } else {
       stateBytes = saved.state().length;
-      Saving.Restored restored =
-          Saving.restore(saved.state(), version != saved.version(), () -> code().open(store));
-      restored.requireWhole();
-      instance = restored.instance();
+      instance = Saving.load(saved.state(), code().open(store));
     }
+  }
+
+  /** Comes before a write. A state that the code would not keep whole can still be read. */
+  public void requireStoredIsKept() {
+    HeapRows.Saved stored = isChecked ? null : rows.read();
+    if (stored != null) {
+      Saving.requireStoredIsKept(stored.state(), code().open(store));
+    }
+    isChecked = true;
   }
 
   /** Puts the state in the rows, and goes on with an instance that has loaded it. */
   public void save() {
-    StateMachine old = Objects.requireNonNull(instance);
-    byte[] saved = Saving.save(old);
+    byte[] saved = Saving.save(Objects.requireNonNull(instance));
     stateBytes = saved.length;
-    boolean isUnchecked = lineage.get().isUnchecked(version);
-    instance = Saving.reload(old, saved, isUnchecked, () -> code().open(store));
+    // The heap need not hold three copies of the state.
+    instance = null;
+    Saving.requireWrittenIsKept(saved, code().open(store));
+    instance = Saving.load(saved, code().open(store));
     rows.write(version, saved);
     beingUpgraded = null;
   }

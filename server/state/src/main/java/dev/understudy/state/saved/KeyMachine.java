@@ -2,13 +2,11 @@ package dev.understudy.state.saved;
 
 import dev.understudy.api.Rows;
 import dev.understudy.api.Store;
-import dev.understudy.service.NamedService;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
 import dev.understudy.service.rows.RowLimits;
 import dev.understudy.service.rows.SystemGroups;
 import dev.understudy.service.saved.StateCheck;
-import dev.understudy.service.schema.CodeHistory;
 import dev.understudy.state.rows.Groups;
 import dev.understudy.state.work.Invocation.Breach;
 import java.nio.ByteBuffer;
@@ -16,7 +14,6 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One partition of a {@code KeyState} service: a row for each key, and the latest instances. */
@@ -33,8 +30,6 @@ public final class KeyMachine implements StateMachine {
   private final Service code;
   private final Store store;
   private final Groups groups;
-  private final Supplier<CodeHistory> lineage;
-  private final long version;
 
   /** By group, the least recently used first. */
   private final Map<ByteBuffer, Loaded> cache = new LinkedHashMap<>(0, 0.75f, true);
@@ -42,17 +37,21 @@ public final class KeyMachine implements StateMachine {
   private long cachedBytes;
   private byte @Nullable [] savedByNew;
 
-  /** The row is null if the key has none. */
-  private record Loaded(byte[] group, Saving.Restored state, byte @Nullable [] row) {
+  /**
+   * A key's instance, which has never saved.
+   *
+   * @param row null if the key has none
+   * @param isChecked whether this code has written that row, and so is known to keep all of it
+   */
+  private record Loaded(
+      byte[] group, StateMachine instance, byte @Nullable [] row, boolean isChecked) {
     int weightBytes() {
       return INSTANCE_BYTES + group.length + (row == null ? 0 : row.length);
     }
   }
 
   /** It must not be used after one of its methods has thrown. */
-  public KeyMachine(Service code, Store store, Groups groups, Supplier<CodeHistory> lineage) {
-    this.lineage = lineage;
-    version = NamedService.versionOf(code);
+  public KeyMachine(Service code, Store store, Groups groups) {
     this.code = code;
     this.store = store;
     this.groups = groups;
@@ -67,16 +66,17 @@ public final class KeyMachine implements StateMachine {
   @Override
   public byte[] write(byte[] command, long wallMillis, long seed) {
     Loaded before = loadFor(command);
-    before.state.requireWhole();
-    StateMachine instance = before.state.instance();
-    byte[] result = instance.write(command, wallMillis, seed);
-    byte[] saved = Saving.save(instance);
+    if (before.row != null && !before.isChecked) {
+      Saving.requireStoredIsKept(stateIn(before.row), code.open(store));
+    }
+    byte[] result = before.instance.write(command, wallMillis, seed);
+    byte[] saved = Saving.save(before.instance);
     byte[] row = rowOf(saved);
-    StateMachine next =
-        row == null
-            ? code.open(store)
-            : Saving.reload(
-                instance, saved, lineage.get().isUnchecked(version), () -> code.open(store));
+    StateMachine next = code.open(store);
+    if (row != null) {
+      Saving.requireWrittenIsKept(saved, next);
+      next = Saving.load(saved, code.open(store));
+    }
     if (!Arrays.equals(row, before.row)) {
       Rows rows = groups.rows(before.group);
       if (row == null) {
@@ -85,13 +85,13 @@ public final class KeyMachine implements StateMachine {
         rows.put(ROW, row);
       }
     }
-    remember(new Loaded(before.group, new Saving.Restored(next, null), row));
+    remember(new Loaded(before.group, next, row, true));
     return result;
   }
 
   @Override
   public byte[] read(byte[] command) {
-    return loadFor(command).state.instance().read(command);
+    return loadFor(command).instance.read(command);
   }
 
   private Loaded loadFor(byte[] command) {
@@ -103,14 +103,9 @@ public final class KeyMachine implements StateMachine {
       throw new Breach("has a key of over 65,000 bytes");
     }
     byte[] row = groups.rows(group).get(ROW);
+    StateMachine fresh = code.open(store);
     Loaded loaded =
-        new Loaded(
-            group,
-            row == null
-                ? new Saving.Restored(code.open(store), null)
-                : Saving.restore(
-                    stateIn(row), lineage.get().checksLoadsOf(version), () -> code.open(store)),
-            row);
+        new Loaded(group, row == null ? fresh : Saving.load(stateIn(row), fresh), row, false);
     remember(loaded);
     return loaded;
   }

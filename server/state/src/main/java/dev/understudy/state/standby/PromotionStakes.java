@@ -1,7 +1,6 @@
 package dev.understudy.state.standby;
 
 import dev.understudy.protocol.Role;
-import dev.understudy.service.schema.UpgradeRules;
 import dev.understudy.state.ids.Mode;
 import dev.understudy.state.machine.Mirrored;
 import dev.understudy.state.machine.Station;
@@ -48,7 +47,6 @@ public record PromotionStakes(
     int closed = 0;
     long throughMillis = Long.MAX_VALUE;
     List<Integer> unusable = new ArrayList<>();
-    List<byte[]> told = schemasOf(stations);
     Set<byte[]> schemas = new TreeSet<>(Arrays::compare);
     for (int partition = 0; partition < stations.size(); partition++) {
       Station station = stations.get(partition);
@@ -62,7 +60,7 @@ public record PromotionStakes(
         unusable.add(partition);
       } else if (mirrored != null && station.mode() == Mode.STANDBY) {
         closed++;
-        schemas.add(told.get(partition));
+        schemas.add(station.schema());
         if (mirrored.isUsable()) {
           throughMillis = Math.min(throughMillis, mirrored.throughMillis());
         } else {
@@ -82,11 +80,6 @@ public record PromotionStakes(
         List.copyOf(schemas),
         !unusable.isEmpty()
             || usable(stations).anyMatch(each -> each.keptSinceMillis() > deliveredMillis));
-  }
-
-  /** One for each partition. An idle one may have heard less of its source than the others. */
-  static List<byte[]> schemasOf(List<Station> stations) {
-    return UpgradeRules.reconciled(stations.stream().map(Station::schema).toList());
   }
 
   /** The usable partitions have every message that was delivered before this time. */

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -55,6 +56,7 @@ public final class Switchover {
   private final Set<byte[]> inherited = new TreeSet<>(Arrays::compare);
   private Role roleOfSource = Role.UNKNOWN;
   private boolean hasTriedLoading;
+  private BiConsumer<Runnable, Consumer<String>> keyCheck = (passed, refused) -> passed.run();
 
   /** An earlier command may have forced a partition open, which then lacks deliveries. */
   private boolean wasPartlyPromoted;
@@ -80,6 +82,14 @@ public final class Switchover {
     this.objection = objection;
     this.done = done;
     this.failed = failed;
+  }
+
+  /**
+   * Sets a check of the standby's keys. It runs once that has caught up, before the source stops.
+   */
+  public Switchover checkingKeysBy(BiConsumer<Runnable, Consumer<String>> check) {
+    keyCheck = check;
+    return this;
   }
 
   /** It gives up if the standby has not caught up within the patience. */
@@ -300,7 +310,7 @@ public final class Switchover {
   /** The source stops for good, so its successor must be able to serve. */
   private void tryLoading(long leftNanos) {
     hasTriedLoading = true;
-    Runnable then = () -> catchUp(env.nanos() + leftNanos);
+    Runnable then = () -> keyCheck.accept(() -> catchUp(env.nanos() + leftNanos), failed);
     standby.askRole(
         role -> {
           if (role.isKnown()) {
@@ -368,7 +378,7 @@ public final class Switchover {
 
   /** The source's service may change until it has closed. */
   private void inheritAll(List<Station> found, Runnable then, Consumer<String> otherwise) {
-    for (byte[] schema : PromotionStakes.schemasOf(found)) {
+    for (byte[] schema : found.stream().map(Station::schema).toList()) {
       if (schema.length > 0 && inherited.add(schema)) {
         Consumer<String> refused =
             reason ->

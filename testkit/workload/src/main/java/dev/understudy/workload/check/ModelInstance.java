@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The model's service. As on a node, a state is first saved after a write, and the next call meets
- * an instance that has never saved, and has loaded what another made of that state.
+ * an instance that has never saved, and has loaded that state.
  */
 final class ModelInstance {
   private final Service service;
@@ -62,9 +62,6 @@ final class ModelInstance {
   private StateMachine machine() {
     if (machine == null) {
       machine = saved.length == 0 ? instances.get() : loaded(saved);
-      if (saved.length > 0 && !machine.check().isLoadedInPart) {
-        machine = loaded(machine.saveState());
-      }
     }
     return machine;
   }

@@ -2,7 +2,6 @@ package dev.understudy.simulation;
 
 import static dev.understudy.simulation.NoteVersions.afterUpgrade;
 import static java.util.Comparator.comparing;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.KeyState;
@@ -10,7 +9,6 @@ import dev.understudy.simulation.NoteVersions.Notes;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
-import java.util.AbstractList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,8 +26,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Right and wrong versions that save the same bytes are told apart by what their fields hold. */
-class LoadProbesTest {
+/** A version that changes a stored state takes no write to it, whatever its fields hold. */
+class LossyLoadTest {
   private static final long START_MILLIS = 1_700_000_000_000L;
   private static final Comparator<Job> BY_NAME = comparing(Job::name);
 
@@ -177,7 +174,7 @@ class LoadProbesTest {
   }
 
   @Test
-  void aRepeatedNumberInAnArrayIsNoFreeSlot() {
+  void aSortedArrayWithARepeatedNumberSavesNothing() {
     String answers = afterUpgrade(Lengths.class, SortedLengths.class, "pear", "fig", "plum");
 
     assertTrue(answers.contains("load and save lose stored values"), answers);
@@ -245,21 +242,6 @@ class LoadProbesTest {
     void put(Job job) {
       super.put(job);
       history.add(job.name + history.size());
-    }
-  }
-
-  static final class HashingByIdentity extends Heaping {
-    private final Set<Task> tasks = new HashSet<>();
-
-    @Override
-    void put(Job job) {
-      super.put(job);
-      tasks.add(new Task(job));
-    }
-
-    @Override
-    Stream<Job> listed() {
-      return tasks.stream().map(task -> task.job);
     }
   }
 
@@ -335,46 +317,15 @@ class LoadProbesTest {
   @ValueSource(
       classes = {
         Heaping.class,
-        HashingByIdentity.class,
         CachingItsTable.class,
         AddingAJob.class,
         Caching.class,
         NeverNotingLess.class
       })
-  void aRightOneIsNotRefused(Class<?> version) {
+  void norDoesOneThatMeansNoHarmAndItsStateCanStillBeRead(Class<?> version) {
     String answers = afterUpgrade(Plain.class, version, "pear", "fig", "peach");
 
-    assertEquals("null [fig, peach, pear, z]", answers);
-  }
-
-  static final class Sharing extends Heaping {
-    static final AtomicInteger changes = new AtomicInteger();
-    static final List<String> SHARED =
-        new AbstractList<>() {
-          @Override
-          public String get(int index) {
-            return "item " + index;
-          }
-
-          @Override
-          public String set(int index, String item) {
-            changes.incrementAndGet();
-            return get(index);
-          }
-
-          @Override
-          public int size() {
-            return 2;
-          }
-        };
-
-    final List<String> shared = SHARED;
-  }
-
-  @Test
-  void aListThatInstancesShareIsLeftAlone() {
-    aRightOneIsNotRefused(Sharing.class);
-
-    assertEquals(0, Sharing.changes.get());
+    assertTrue(answers.contains("mark the class @Migrates; it changed nothing"), answers);
+    assertTrue(answers.contains(" [fig, peach, pear"), answers);
   }
 }

@@ -1,0 +1,171 @@
+package dev.understudy.cli.backup;
+
+import dev.understudy.api.ServiceException;
+import dev.understudy.cli.support.Failure;
+import dev.understudy.process.support.Json;
+import dev.understudy.protocol.wire.Levels;
+import dev.understudy.service.Service;
+import dev.understudy.service.call.CallPeek;
+import dev.understudy.service.rows.SystemGroups;
+import dev.understudy.service.schema.UpgradeRules;
+import dev.understudy.state.archive.ChangesSinceSave;
+import dev.understudy.state.machine.CheckStates;
+import dev.understudy.state.saved.HeapRows;
+import dev.understudy.state.saved.KeyMachine;
+import dev.understudy.state.saved.Saving;
+import dev.understudy.state.work.Invocation;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out whether a service could write to every saved state of a backup or a cluster, before it
+ * has to. Each check throws a {@link Failure} at the first state whose writes would be dropped, and
+ * otherwise returns how many there are.
+ */
+public final class StoredStates {
+  /** A node checks so many bytes of states in one call. */
+  private static final int BATCH_BYTES = 64 << 10;
+
+  private StoredStates() {}
+
+  private interface Rows {
+    void readInto(ChangesSinceSave.RowTaker taker) throws IOException;
+  }
+
+  private interface Judge {
+    /** Why a write to one of those states would be dropped, or null. */
+    @Nullable String objectionTo(List<byte[]> states, int partition);
+  }
+
+  /** Checks a backup as of the end of its archive, with code that runs in this process. */
+  public static long check(SavedBackup backup, Service code) {
+    String objection = UpgradeRules.objectionToRestore(code.schema(), backup.manifest.schema());
+    if (objection != null) {
+      throw new Failure("this service could not read the backup: " + objection);
+    }
+    backup.aimAt(null, false);
+    long roomBytes = Runtime.getRuntime().maxMemory() / 4;
+    return sum(
+        new PartitionSweep(backup.manifest.parts().size()),
+        1,
+        at ->
+            new OfPartition(at, judgeWith(code))
+                .check(
+                    rows -> backup.readThrough(at, backup.cut(at, null).index(), roomBytes, rows)));
+  }
+
+  /** Checks copies of a running cluster's partitions, with code that runs in this process. */
+  public static long check(Partitions cluster, Service code, Path scratch) {
+    return checkCopies(cluster, judgeWith(code), scratch);
+  }
+
+  /** Has a standby's own nodes check its keys. */
+  static long checkOnNodes(Partitions standby, Path scratch) {
+    standby.requireLevel(Levels.THIRD);
+    Judge judge =
+        (states, partition) -> {
+          byte[] result = standby.read(partition, new CheckStates(states));
+          ServiceException dropped = result.length == 0 ? null : CallPeek.thrownIn(result);
+          return dropped == null ? null : dropped.detail();
+        };
+    return checkCopies(standby, judge, scratch);
+  }
+
+  private static Judge judgeWith(Service code) {
+    return (states, partition) -> {
+      try {
+        states.forEach(state -> Saving.rehearseWrite(code, state));
+        return null;
+      } catch (RuntimeException | Error dropped) {
+        return "a write " + Invocation.describe(dropped);
+      }
+    };
+  }
+
+  private static long checkCopies(Partitions cluster, Judge judge, Path scratch) {
+    PartitionSweep sweep = new PartitionSweep(cluster.count);
+    int atOnce = cluster.usualCopiesAtOnce();
+    try (Fetcher fetcher = new Fetcher(cluster, scratch, atOnce, sweep)) {
+      return sum(
+          sweep,
+          atOnce,
+          at -> {
+            SnapshotFile copy = fetcher.copy(at, cluster.standing(at).position().index(), () -> {});
+            long count = new OfPartition(at, judge).check(copy::read);
+            Files.delete(copy.path());
+            return count;
+          });
+    }
+  }
+
+  private static long sum(PartitionSweep sweep, int atOnce, PartitionSweep.Job<Long> job) {
+    return sweep.run("checking the stored states", atOnce, job).stream().reduce(0L, Long::sum);
+  }
+
+  private static final class OfPartition {
+    private final int partition;
+    private final Judge judge;
+    private final Map<byte[], byte[]> heapRows = new TreeMap<>(Arrays::compare);
+    private final List<String> owners = new ArrayList<>();
+    private final List<byte[]> states = new ArrayList<>();
+    private long batchBytes;
+    private long count;
+
+    OfPartition(int partition, Judge judge) {
+      this.partition = partition;
+      this.judge = judge;
+    }
+
+    long check(Rows rows) throws IOException {
+      rows.readInto(this::take);
+      HeapRows.Saved heap = HeapRows.read(heapRows::get);
+      if (heap != null) {
+        add("partition " + partition, heap.state());
+      }
+      judgeBatch();
+      return count;
+    }
+
+    private void take(byte[] group, byte[] key, byte[] value) {
+      if (Arrays.equals(group, SystemGroups.heapState())) {
+        heapRows.put(key, value);
+      } else if (SystemGroups.spaceOf(group) == SystemGroups.Space.SAVED_STATE) {
+        String owner = Objects.requireNonNull(SystemGroups.parse(group)).key();
+        add("the key " + Json.escaped(owner), KeyMachine.stateIn(value));
+      }
+    }
+
+    private void add(String owner, byte[] state) {
+      owners.add(owner);
+      states.add(state);
+      batchBytes += owner.length() + state.length;
+      if (batchBytes >= BATCH_BYTES) {
+        judgeBatch();
+      }
+    }
+
+    /** A batch may also fail for its length, so only a single state's verdict counts. */
+    private void judgeBatch() {
+      boolean isInDoubt = states.size() < 2 || judge.objectionTo(states, partition) != null;
+      for (int i = 0; isInDoubt && i < states.size(); i++) {
+        String objection = judge.objectionTo(List.of(states.get(i)), partition);
+        if (objection != null) {
+          throw new Failure(
+              "the service would drop the writes to %s: %s".formatted(owners.get(i), objection));
+        }
+      }
+      count += states.size();
+      owners.clear();
+      states.clear();
+      batchBytes = 0;
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package dev.understudy.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import javax.tools.ToolProvider;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A service that would drop writes to stored states is refused while the old one still serves. */
+class CheckServiceTest {
+  private static final String SOUND = "this.sum = sum;";
+  private static final String CAPPING = "this.sum = Math.min(sum, 100);";
+  private static final String ANN = "would drop the writes to the key \"ann\"";
+
+  @TempDir private Path scratch;
+  private OneNode cluster;
+  private OneNode standby;
+
+  @BeforeEach
+  void name() {
+    cluster = new OneNode(scratch, "cluster");
+    standby = new OneNode(scratch, "standby");
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    cluster.down();
+    standby.down();
+  }
+
+  private Object[] version(String mark, String kind, String load) throws Exception {
+    Path classes = Files.createTempDirectory(scratch, "classes");
+    Path file =
+        Files.writeString(
+            classes.resolve("Impl.java"),
+            """
+            import dev.understudy.api.*;
+            interface Bank { @Write long add(@Key String user, int amount); }
+            %s class Impl implements Bank, %s<Long> {
+              long sum;
+              public long add(String user, int amount) { return sum += amount; }
+              public Long save() { return sum; }
+              public void load(Long sum) { %s }
+            }
+            """
+                .formatted(mark, kind, load));
+    assertEquals(
+        0, ToolProvider.getSystemJavaCompiler().run(null, null, null, "-g", file.toString()));
+    return new Object[] {"--service=Impl", "--classpath=" + classes};
+  }
+
+  private static Path classOf(Object[] version) {
+    return Path.of(version[1].toString().replace("--classpath=", ""), "Impl.class");
+  }
+
+  private Run checkBackup(Object[] version) throws Exception {
+    return Run.start(
+        scratch, "check-service", "--from", scratch.resolve("backup"), version[0], version[1]);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"KeyState, the key \"ann\"", "HeapState, partition"})
+  void aClusterAndItsBackupAreChecked(String kind, String owner) throws Exception {
+    Object[] sound = version("", kind, SOUND);
+    Object[] capping = version("", kind, CAPPING);
+    cluster.up(sound).run("call", "add", "ann", 500).exits(0);
+    cluster.run("backup", "--to", scratch.resolve("backup")).exits(0);
+
+    cluster.run("check-service", capping).refuses(1, "would drop the writes to " + owner);
+    checkBackup(capping).refuses(1, "would drop the writes to " + owner);
+    assertTrue(checkBackup(sound).exits(0).contains("all 1 stored states"));
+    cluster.run("check-service", version("@Migrates", kind, CAPPING)).exits(0);
+    checkBackup(version("@Migrates", kind, "this.sum = sum + 1;"))
+        .refuses(1, "differs once it is loaded");
+  }
+
+  @Test
+  void noNodeIsStoppedForIt() throws Exception {
+    Object[] first = version("", "KeyState", SOUND);
+    Object[] capping = version("", "KeyState", CAPPING);
+    cluster.up(first).run("call", "add", "ann", 500).exits(0);
+    String started = Files.readString(cluster.directory.resolve("cluster.json"));
+
+    cluster.starting(capping).refuses(1, ANN);
+    Files.copy(classOf(capping), classOf(first), StandardCopyOption.REPLACE_EXISTING);
+    Run.start(scratch, "cluster", "restart", "--dir", cluster.directory).refuses(1, ANN);
+
+    assertEquals(started, Files.readString(cluster.directory.resolve("cluster.json")));
+    assertEquals("501", cluster.run("call", "add", "ann", 1).exits(0));
+    cluster.starting(capping[1], "--skip-state-check").exits(0);
+  }
+
+  @Test
+  void norIsASource() throws Exception {
+    cluster.up(version("", "KeyState", SOUND)).run("call", "add", "ann", 500).exits(0);
+    standby.up(version("", "KeyState", CAPPING)).run("standby", "--of", cluster.address()).exits(0);
+
+    standby.run("promote", "--yes").refuses(1, ANN);
+
+    assertEquals("50", cluster.run("call", "add", "--", "ann", -450).exits(0));
+    standby.run("promote", "--yes").exits(0);
+    assertEquals("51", standby.run("call", "add", "ann", 1).exits(0));
+  }
+}
