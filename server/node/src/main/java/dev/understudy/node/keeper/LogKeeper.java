@@ -160,7 +160,7 @@ public final class LogKeeper implements Managers.Listener, NodeLog.Listener {
       parts().managers().reportSoon();
     }
     // Primaries refuse writes while a member is saturated. The rest is for what was on its way.
-    replicas().isOverItsBound = use.usedBytes() > use.capacityBytes() / 2 * 3;
+    replicas().host.isOverItsBound = use.usedBytes() > use.capacityBytes() / 2 * 3;
     boolean isBehind = parts().log().unsyncedBytes() > BUDGET.saturatedLogBytes();
     replicas().onTick(isFull || isBehind ? Health.SATURATED : Health.WELL);
   }

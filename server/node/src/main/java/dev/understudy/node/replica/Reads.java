@@ -3,6 +3,9 @@ package dev.understudy.node.replica;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Slots;
 import dev.understudy.node.replica.admission.Admission;
+import dev.understudy.node.replica.protocol.Follower;
+import dev.understudy.node.replica.protocol.Primary;
+import dev.understudy.node.replica.protocol.ReadRight;
 import dev.understudy.protocol.CallMessage.ReadRequest;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.service.call.DroppedResults;
@@ -22,18 +25,18 @@ final class Reads {
   /** Sooner than a client sends a read again. */
   private static final long SLOW_NANOS = 100_000_000L;
 
+  private final LedPartition led;
   private final Primary primary;
-  private final Replica replica;
   private final Slots<Taken>.Queue waiting;
 
   /** Those that the state has, oldest first. */
   private final Slots<Taken>.Queue running;
 
-  Reads(Primary primary) {
-    this.primary = primary;
-    this.replica = primary.replica;
-    waiting = replica.node.takenReads.new Queue();
-    running = replica.node.takenReads.new Queue();
+  Reads(LedPartition led) {
+    this.led = led;
+    primary = led.primary;
+    waiting = led.node.takenReads.new Queue();
+    running = led.node.takenReads.new Queue();
   }
 
   void listParts(List<Object> found) {
@@ -50,14 +53,14 @@ final class Reads {
 
   void take(Caller caller, ReadRequest request) {
     int weight = Admission.weightOf(request.command());
-    if (Admission.meetsBacklog(caller, replica.state, replica.node.parts.clock().turnNanos())
-        || !primary.allowance.tryTake(weight)) {
-      replica.node.countRefusal();
+    if (Admission.meetsBacklog(caller, led.state, led.node.parts.clock().turnNanos())
+        || !led.allowance.tryTake(weight)) {
+      led.node.countRefusal();
       caller.refuseForNow(request.tag());
       return;
     }
-    Environment env = replica.node.parts.env();
-    Taken read = new Taken(caller, request, weight, env.nanos(), replica.commitIndex());
+    Environment env = led.node.parts.env();
+    Taken read = new Taken(caller, request, weight, env.nanos(), led.commitIndex());
     if (joinsSlowTwin(read) || (waiting.isEmpty() && tryServe(read, read.takenNanos))) {
       return;
     }
@@ -86,16 +89,16 @@ final class Reads {
 
   /** Lets through the waiting reads that have become safe. */
   void serve() {
-    while (!waiting.isEmpty() && tryServe(waiting.oldest(), replica.node.parts.env().nanos())) {
+    while (!waiting.isEmpty() && tryServe(waiting.oldest(), led.node.parts.env().nanos())) {
       waiting.removeOldest();
     }
   }
 
   private boolean tryServe(Taken read, long nowNanos) {
-    PartitionState state = replica.state;
+    PartitionState state = led.state;
     if (!state.exists()
         || state.isBusy()
-        || state.appliedIndex() < Math.max(read.commitIndex, primary.readableIndex())) {
+        || state.appliedIndex() < Math.max(read.commitIndex, led.readableIndex())) {
       return false;
     }
     ReadRight.Ground ground = primary.readRight.groundFor(read.takenNanos, nowNanos);
@@ -103,13 +106,9 @@ final class Reads {
       return false;
     }
     boolean leased = ground == ReadRight.Ground.LEASES;
-    replica
-        .node
-        .parts
-        .observer()
-        .onRead(replica.partition, primary.term, state.appliedIndex(), leased);
+    led.node.parts.observer().onRead(led.number, primary.term, state.appliedIndex(), leased);
     running.add(read);
-    primary.writes.onRead();
+    led.writes.onRead();
     state.read(read.request.command(), read);
     return true;
   }
@@ -123,7 +122,7 @@ final class Reads {
         && nowNanos - waiting.oldest().takenNanos > PATIENCE_NANOS
         && !primary.followers.stillCarry(waiting.oldest().takenNanos)) {
       Taken read = waiting.removeOldest();
-      primary.allowance.giveBack(read.weight);
+      led.allowance.giveBack(read.weight);
       read.caller.refuseForNow(read.request.tag());
     }
   }
@@ -131,8 +130,8 @@ final class Reads {
   void abandon() {
     while (!waiting.isEmpty()) {
       Taken read = waiting.removeOldest();
-      primary.allowance.giveBack(read.weight);
-      read.caller.redirect(read.request.tag(), replica.partition, Status.NOT_PRIMARY);
+      led.allowance.giveBack(read.weight);
+      read.caller.redirect(read.request.tag(), led.number, Status.NOT_PRIMARY);
     }
   }
 
@@ -154,7 +153,7 @@ final class Reads {
 
     @Override
     public long deadlineNanos() {
-      return Admission.deadlineAtWorker(caller, replica.node.parts.clock().turnNanos());
+      return Admission.deadlineAtWorker(caller, led.node.parts.clock().turnNanos());
     }
 
     @Override
@@ -167,23 +166,23 @@ final class Reads {
         twin.nextTwin = null;
         if (dropped) {
           twin.answer(status, result);
-        } else if (replica.primary() != primary) {
+        } else if (primary.replica.primary() != primary) {
           twin.answer(Status.NOT_PRIMARY, result);
         } else {
           // The result is too old for a read that came later.
           waiting.add(twin);
-          replica.node.watch(primary);
-          replica.node.parts.env().atEndOfTurn(Reads.this::serve);
+          primary.watch();
+          led.node.parts.env().atEndOfTurn(Reads.this::serve);
         }
       }
     }
 
     private void answer(Status status, byte[] result) {
-      primary.allowance.giveBack(weight);
+      led.allowance.giveBack(weight);
       if (status == Status.NOT_PRIMARY) {
-        caller.redirect(request.tag(), replica.partition, status);
+        caller.redirect(request.tag(), led.number, status);
       } else {
-        replica.node.counters.reads++;
+        led.node.counters.reads++;
         caller.answer(request.tag(), status, result);
       }
     }

@@ -6,6 +6,7 @@ import dev.understudy.node.link.RunTimes;
 import dev.understudy.node.replica.admission.Admission;
 import dev.understudy.node.replica.admission.LargeResults;
 import dev.understudy.node.replica.due.SystemWork;
+import dev.understudy.node.replica.protocol.Primary;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.CallMessage.WriteRequest;
 import dev.understudy.protocol.Effect;
@@ -30,7 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The writes that a primary has taken and not yet answered. */
+/** The writes that a partition has taken and not yet answered. */
 public final class Writes {
   /**
    * A partition that has been stuck for longer takes no more, since it could not let them go. A
@@ -47,8 +48,8 @@ public final class Writes {
   /** Enough for a usual delete. */
   private static final int SMALL_COMMAND_BYTES = 1 << 10;
 
+  private final LedPartition led;
   private final Primary primary;
-  private final Replica replica;
   private long lastNumberedMillis;
   private int idWindowMillis;
   private boolean mayHoldIds = true;
@@ -101,12 +102,12 @@ public final class Writes {
     }
   }
 
-  Writes(Primary primary) {
-    this.primary = primary;
-    this.replica = primary.replica;
-    open = replica.node.takenWrites.new Queue();
-    works = replica.node.startWorks(primary);
-    idWindowMillis = replica.node.parts.state().idWindowMillis();
+  Writes(LedPartition led) {
+    this.led = led;
+    primary = led.primary;
+    open = led.node.takenWrites.new Queue();
+    works = led.node.startWorks(led);
+    idWindowMillis = led.node.parts.state().idWindowMillis();
   }
 
   void listParts(List<Object> found) {
@@ -118,11 +119,11 @@ public final class Writes {
   void addWork(SystemWork work) {
     works = Arrays.copyOf(works, works.length + 1);
     works[works.length - 1] = work;
-    work.onApplied(replica.commitIndex());
+    work.onApplied(led.commitIndex());
   }
 
   void take(Caller caller, WriteRequest request) {
-    long now = replica.node.parts.clock().turnNanos();
+    long now = led.node.parts.clock().turnNanos();
     byte[] command = request.write().command();
     int weight = Admission.weightOf(command);
     long waitedNanos = open.isEmpty() ? 0 : now - open.oldest().takenNanos;
@@ -130,20 +131,19 @@ public final class Writes {
     Taken original = id == null ? null : takenWhileSlow.get(id);
     boolean stuck =
         Math.min(waitedNanos, now - primary.commitWait.movedNanos())
-                > STUCK_PATIENCES * replica.node.links.patienceNanos()
+                > STUCK_PATIENCES * led.node.host.links.patienceNanos()
             || wouldFillReserve(command, waitedNanos);
-    LargeResults results = replica.node.largeResults;
+    LargeResults results = led.node.largeResults;
     int method = CallPeek.methodOf(command);
     int expectedBytes = original == null ? results.sizes.expectedBytes(method) : 0;
-    boolean mustWait = original == null && replica.node.admission.held.standsBefore(primary);
-    if (mustWait && !stuck && replica.node.admission.held.tryHold(primary, caller, request, now)) {
+    boolean mustWait = original == null && led.node.admission.held.standsBefore(led);
+    if (mustWait && !stuck && led.node.admission.held.tryHold(led, caller, request, now)) {
       return;
     }
-    if ((original == null
-            && (stuck || mustWait || Admission.meetsBacklog(caller, replica.state, now)))
+    if ((original == null && (stuck || mustWait || Admission.meetsBacklog(caller, led.state, now)))
         || !results.hasRoomFor(expectedBytes, expectedBytes > 0 && isPrompt(), now)
-        || !primary.allowance.tryTake(weight)) {
-      replica.node.countRefusal();
+        || !led.allowance.tryTake(weight)) {
+      led.node.countRefusal();
       // The room may be held by other partitions' writes, which wait to go on alone too.
       primary.commitWait.noteUnloggedCall();
       caller.refuseForNow(request.tag());
@@ -192,7 +192,7 @@ public final class Writes {
   }
 
   void onLeading() {
-    lastNumberedMillis = replica.node.parts.clock().turnNanos() / 1_000_000;
+    lastNumberedMillis = led.node.parts.clock().turnNanos() / 1_000_000;
     runWaiting();
   }
 
@@ -201,7 +201,7 @@ public final class Writes {
     if (unnumbered.isEmpty() || !canRun()) {
       return;
     } else if (!canDate()) {
-      replica.node.watch(primary);
+      primary.watch();
       return;
     }
     upgrade();
@@ -211,7 +211,11 @@ public final class Writes {
   }
 
   private boolean canDate() {
-    return !replica.node.parts.clock().cluster.isTentative(replica.config().members().size() > 1);
+    return !led.node
+        .parts
+        .clock()
+        .cluster
+        .isTentative(primary.replica.config().members().size() > 1);
   }
 
   boolean awaitsTheTime() {
@@ -220,7 +224,7 @@ public final class Writes {
 
   private void number(Taken taken) {
     // Only callers' writes are timed. Peers that have no later calls would seem far quicker.
-    long now = replica.node.parts.clock().turnNanos();
+    long now = led.node.parts.clock().turnNanos();
     if (timedIndex == 0 && now - timedNanos >= RunTimes.SAMPLE_EVERY_NANOS) {
       timedIndex = lastNumberedIndex + 1;
       timedNanos = now;
@@ -237,18 +241,18 @@ public final class Writes {
 
   private void upgrade() {
     if (askedVersion != Versions.UNNAMED
-        && replica.node.parts.state().holdbacks().takeIfDue(replica.partition)) {
+        && led.node.parts.state().holdbacks().takeIfDue(led.number)) {
       askedVersion = Versions.UNNAMED;
     }
-    if (askedVersion != replica.node.enabledVersion && canRun()) {
-      askedVersion = replica.node.enabledVersion;
+    if (askedVersion != led.node.enabledVersion && canRun()) {
+      askedVersion = led.node.enabledVersion;
       runSystem(new Upgrade().encode());
     }
   }
 
   /** Logs an encoded {@link SystemCommand} if it {@link #canRun}, and returns its index. */
   public long runSystem(byte[] command) {
-    run(SystemCommand.writeOf(replica.partition, command), onCompleted);
+    run(SystemCommand.writeOf(led.number, command), onCompleted);
     return lastNumberedIndex;
   }
 
@@ -261,59 +265,58 @@ public final class Writes {
   }
 
   public boolean hasOpenSystemWrite() {
-    return lastSystemIndex > replica.commitIndex();
+    return lastSystemIndex > led.commitIndex();
   }
 
   public boolean isReadBehindSystemWrite() {
-    return Math.min(lastSystemIndex, lastReadIndex) > replica.commitIndex();
+    return Math.min(lastSystemIndex, lastReadIndex) > led.commitIndex();
   }
 
   public boolean canRun() {
     if (!primary.isLeading()) {
       return false;
     }
-    if (lastNumberedIndex == 0 && replica.state.canRunAfter(primary.firstIndex() - 1)) {
-      lastNumberedIndex = replica.log.lastIndex();
+    if (lastNumberedIndex == 0 && led.state.canRunAfter(led.firstIndex() - 1)) {
+      lastNumberedIndex = led.lastIndex();
     }
     return lastNumberedIndex != 0;
   }
 
   /** Changes for how long request ids are remembered, if it can. Returns the window in force. */
   public int trySetIdWindow(int millis) {
-    NodeClock clock = replica.node.parts.clock();
+    NodeClock clock = led.node.parts.clock();
     boolean allAreOld = clock.turnNanos() / 1_000_000 - lastNumberedMillis > millis;
     if ((millis != idWindowMillis || (mayHoldIds && allAreOld)) && canRun()) {
       idWindowMillis = millis;
-      replica.state.run(
+      led.state.run(
           Entry.opening(primary.term, ++lastNumberedIndex, clock.wallMillis(), millis),
           onCompleted);
       // Ids age only by logged time, and an idle partition would keep them all.
       run(null, onCompleted);
       mayHoldIds = !allAreOld;
-      replica.node.watch(primary);
+      primary.watch();
     }
     return idWindowMillis;
   }
 
   private void run(@Nullable Write write, PartitionState.Completed then) {
-    NodeClock clock = replica.node.parts.clock();
+    NodeClock clock = led.node.parts.clock();
     long nowMillis = clock.turnNanos() / 1_000_000;
     long elapsedMillis = nowMillis - lastNumberedMillis;
     lastNumberedMillis = nowMillis;
     mayHoldIds = true;
 
-    replica.state.run(
+    led.state.run(
         new Entry(primary.term, ++lastNumberedIndex, clock.wallMillis(), elapsedMillis, write),
         then);
   }
 
   private void onRan(Entry entry) {
-    Appends appends = replica.node.appends;
     if (ran == Slots.NONE) {
-      ran = appends.ran.add(new ArrayList<>(2));
-      appends.add(primary);
+      ran = led.node.ran.add(new ArrayList<>(2));
+      led.node.host.appends.add(primary);
     }
-    appends.ran.get(ran).add(entry);
+    led.node.ran.get(ran).add(entry);
     for (SystemWork work : works) {
       work.onRan(entry);
     }
@@ -329,7 +332,7 @@ public final class Writes {
       }
     }
     onRan(entry);
-    replica.node.watch(primary);
+    primary.watch();
   }
 
   private void onSystemOutcome(Entry own, long index) {
@@ -344,25 +347,24 @@ public final class Writes {
 
   /** A turn's writes share a run, so that every later step visits the partition once for all. */
   void logRan() {
-    List<Entry> entries = replica.node.appends.ran.remove(ran);
+    List<Entry> entries = led.node.ran.remove(ran);
     ran = Slots.NONE;
     for (int next = 0; next < entries.size() && primary.isLeading(); ) {
       long first = entries.get(next).index();
-      if (first != replica.log.lastIndex() + 1) {
-        throw new IllegalStateException(
-            "entry " + first + " cannot follow " + replica.log.lastIndex());
+      if (first != led.lastIndex() + 1) {
+        throw new IllegalStateException("entry " + first + " cannot follow " + led.lastIndex());
       }
-      Encoder out = replica.node.scratch();
+      Encoder out = led.node.scratch();
       int count = 0;
       for (; next < entries.size() && out.wholeLength() < Entries.FULL_BYTES; count++) {
         entries.get(next++).encode(out);
       }
       lastLoggedIndex = first + count - 1;
-      primary.append(new Entries(primary.term, first, count, replica.node.takeScratch()));
+      led.append(new Entries(primary.term, first, count, led.node.takeScratch()));
     }
     if (timedIndex != 0 && timedIndex <= lastLoggedIndex) {
       timedIndex = 0;
-      replica.node.gauge().runs.add(replica.node.parts.clock().turnNanos() - timedNanos);
+      led.node.gauge().runs.add(led.node.parts.clock().turnNanos() - timedNanos);
     }
   }
 
@@ -392,7 +394,7 @@ public final class Writes {
       // A restored state may have been saved by another version.
       askedVersion = taken.isRestoreStep ? Versions.UNNAMED : askedVersion;
     }
-    if (lastNumberedIndex == 0 && primary.isServing() && index >= primary.firstIndex()) {
+    if (lastNumberedIndex == 0 && primary.isServing() && index >= led.firstIndex()) {
       convert();
     }
     upgradeIfDue();
@@ -404,29 +406,26 @@ public final class Writes {
 
   /** Logs the parts of a released heap state's conversion that are due. No write runs meanwhile. */
   private void convert() {
-    long next =
-        replica.log.lastIndex()
-            + (ran == Slots.NONE ? 0 : replica.node.appends.ran.get(ran).size())
-            + 1;
-    for (; next <= replica.commitIndex() + UNCOMMITTED_PARTS; next++) {
-      long wallMillis = replica.node.parts.clock().wallMillis();
-      Entry part = replica.state.convert(new Entry(primary.term, next, wallMillis, 0, null));
+    long next = led.lastIndex() + (ran == Slots.NONE ? 0 : led.node.ran.get(ran).size()) + 1;
+    for (; next <= led.commitIndex() + UNCOMMITTED_PARTS; next++) {
+      long wallMillis = led.node.parts.clock().wallMillis();
+      Entry part = led.state.convert(new Entry(primary.term, next, wallMillis, 0, null));
       if (part == null) {
         return;
       }
       onRan(part);
-      replica.node.watch(primary);
+      primary.watch();
     }
   }
 
   /** Sends everyone elsewhere. The next primary may still commit a write that was logged. */
   void abandon() {
     unnumbered.clear();
-    replica.node.admission.held.abandon(primary);
+    led.node.admission.held.abandon(led);
     for (SystemWork work : works) {
       work.abandon();
     }
-    replica.state.endTerm();
+    led.state.endTerm();
     while (!open.isEmpty()) {
       Taken taken = removeOldest();
       boolean logged = taken.index != 0 && taken.index <= lastLoggedIndex;
@@ -447,7 +446,7 @@ public final class Writes {
   }
 
   private Growth growth() {
-    return primary.followers.growth(replica.node.parts.state().space().room());
+    return primary.followers.growth(led.node.parts.state().space().room());
   }
 
   private final class OwnEntries implements PartitionState.Completed {
@@ -494,7 +493,7 @@ public final class Writes {
 
     @Override
     public long deadlineNanos() {
-      return Admission.deadlineAtWorker(caller, replica.node.parts.clock().turnNanos());
+      return Admission.deadlineAtWorker(caller, led.node.parts.clock().turnNanos());
     }
 
     @Override
@@ -543,12 +542,12 @@ public final class Writes {
 
     @Override
     public void accept(Status outcome, byte[] body) {
-      primary.allowance.giveBack(weight);
-      replica.node.largeResults.onEnded(expectedBytes, spare);
+      led.allowance.giveBack(weight);
+      led.node.largeResults.onEnded(expectedBytes, spare);
       if (outcome == Status.OK) {
-        replica.node.largeResults.sizes.onResult(method, body.length);
+        led.node.largeResults.sizes.onResult(method, body.length);
       }
-      replica.node.counters.writes++;
+      led.node.counters.writes++;
       caller.answer(tag, outcome, body);
       if (retries != null) {
         retries.forEach(retry -> retry.accept(outcome, body));
@@ -556,9 +555,9 @@ public final class Writes {
     }
 
     void redirect(Status reason) {
-      primary.allowance.giveBack(weight);
-      replica.node.largeResults.onEnded(expectedBytes, spare);
-      caller.redirect(tag, replica.partition, reason);
+      led.allowance.giveBack(weight);
+      led.node.largeResults.onEnded(expectedBytes, spare);
+      caller.redirect(tag, led.number, reason);
       if (retries != null) {
         retries.forEach(retry -> retry.redirect(reason));
       }

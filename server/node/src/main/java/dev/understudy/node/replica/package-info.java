@@ -1,4 +1,4 @@
-/** A node's part in each partition: leading, following and applying. */
+/** A node's partitions: the calls that they take, and the way to the replicas that save them. */
 @NullMarked
 package dev.understudy.node.replica;
 

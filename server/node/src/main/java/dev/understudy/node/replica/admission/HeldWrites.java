@@ -1,7 +1,7 @@
 package dev.understudy.node.replica.admission;
 
 import dev.understudy.node.replica.Caller;
-import dev.understudy.node.replica.Primary;
+import dev.understudy.node.replica.LedPartition;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.CallMessage.WriteRequest;
 import java.util.ArrayDeque;
@@ -22,7 +22,7 @@ public final class HeldWrites {
   /** More than a loop takes from clients, yet a member can say that it is saturated again. */
   private static final int BYTES_PER_TICK = 2 << 20;
 
-  private final Map<Primary, ArrayDeque<Held>> byPrimary = new LinkedHashMap<>(0);
+  private final Map<LedPartition, ArrayDeque<Held>> byPartition = new LinkedHashMap<>(0);
   private int count;
   private boolean releasing;
 
@@ -33,20 +33,21 @@ public final class HeldWrites {
   }
 
   /** Whether a write that comes now must wait or be refused. */
-  public boolean standsBefore(Primary primary) {
+  public boolean standsBefore(LedPartition led) {
     return !releasing
-        && (!primary.canTakeWrites() || (!byPrimary.isEmpty() && byPrimary.containsKey(primary)));
+        && (!led.primary.canTakeWrites()
+            || (!byPartition.isEmpty() && byPartition.containsKey(led)));
   }
 
-  public boolean tryHold(Primary primary, Caller caller, WriteRequest request, long now) {
-    ArrayDeque<Held> queue = byPrimary.get(primary);
+  public boolean tryHold(LedPartition led, Caller caller, WriteRequest request, long now) {
+    ArrayDeque<Held> queue = byPartition.get(led);
     int weight = Admission.weightOf(request.write().command());
     if ((queue != null && now - queue.element().sinceNanos > FULL_NANOS)
-        || !primary.allowance.tryTake(weight)) {
+        || !led.allowance.tryTake(weight)) {
       return false;
     }
-    byPrimary
-        .computeIfAbsent(primary, absent -> new ArrayDeque<>(2))
+    byPartition
+        .computeIfAbsent(led, absent -> new ArrayDeque<>(2))
         .add(new Held(caller, request, weight, now));
     count++;
     return true;
@@ -56,43 +57,43 @@ public final class HeldWrites {
   void onTick(long now) {
     int leftBytes = BYTES_PER_TICK;
     releasing = true;
-    for (Primary primary : List.copyOf(byPrimary.keySet())) {
-      boolean mayGo = leftBytes > 0 && primary.canTakeWrites();
-      while (byPrimary.containsKey(primary)) {
-        ArrayDeque<Held> queue = byPrimary.get(primary);
+    for (LedPartition led : List.copyOf(byPartition.keySet())) {
+      boolean mayGo = leftBytes > 0 && led.primary.canTakeWrites();
+      while (byPartition.containsKey(led)) {
+        ArrayDeque<Held> queue = byPartition.get(led);
         Held next = queue.element();
         boolean late = now > Math.min(next.sinceNanos + LONGEST_NANOS, next.caller.deadlineNanos());
         if (!late && !(mayGo && leftBytes > 0)) {
           if (mayGo) {
-            byPrimary.put(primary, byPrimary.remove(primary));
+            byPartition.put(led, byPartition.remove(led));
           }
           break;
         }
         queue.remove();
         count--;
         if (queue.isEmpty()) {
-          byPrimary.remove(primary);
+          byPartition.remove(led);
         }
-        primary.allowance.giveBack(next.weight);
+        led.allowance.giveBack(next.weight);
         if (late) {
-          primary.replica.node.countRefusal();
+          led.node.countRefusal();
           next.caller.refuseForNow(next.request.tag());
         } else {
           leftBytes -= next.weight;
-          primary.onRequest(next.caller, next.request);
+          led.onRequest(next.caller, next.request);
         }
       }
     }
     releasing = false;
   }
 
-  public void abandon(Primary primary) {
-    ArrayDeque<Held> queue = byPrimary.remove(primary);
+  public void abandon(LedPartition led) {
+    ArrayDeque<Held> queue = byPartition.remove(led);
     while (queue != null && !queue.isEmpty()) {
       Held next = queue.remove();
       count--;
-      primary.allowance.giveBack(next.weight);
-      next.caller.redirect(next.request.tag(), primary.replica.partition, Status.NOT_PRIMARY);
+      led.allowance.giveBack(next.weight);
+      next.caller.redirect(next.request.tag(), led.number, Status.NOT_PRIMARY);
     }
   }
 }

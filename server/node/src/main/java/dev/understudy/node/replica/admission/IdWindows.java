@@ -1,10 +1,8 @@
 package dev.understudy.node.replica.admission;
 
-import dev.understudy.node.replica.Follower;
-import dev.understudy.node.replica.Primary;
-import dev.understudy.node.replica.Replica;
+import dev.understudy.node.replica.LedPartition;
 import dev.understudy.node.replica.Replicas;
-import java.util.Collection;
+import dev.understudy.node.replica.protocol.Follower;
 
 /** Has each primary log an id window for which all of its replicas have room. */
 public final class IdWindows {
@@ -19,22 +17,21 @@ public final class IdWindows {
   }
 
   /** Visits the partitions only while some node is short of room, or a window is still short. */
-  public void onTick(long nowNanos, Collection<Replica> replicas) {
-    if (nowNanos - passedNanos < PASS_NANOS || !(anyShortened || node.links.anyLimitsIds())) {
+  public void onTick(long nowNanos) {
+    if (nowNanos - passedNanos < PASS_NANOS || !(anyShortened || node.host.links.anyLimitsIds())) {
       return;
     }
     passedNanos = nowNanos;
     anyShortened = false;
+    node.forEachLed(this::setWindow);
+  }
+
+  private void setWindow(LedPartition led) {
     int usualMillis = node.parts.state().idWindowMillis();
-    for (Replica replica : replicas) {
-      Primary primary = replica.primary();
-      if (primary != null) {
-        int millis = Math.min(usualMillis, node.links.idLimitMillis());
-        for (Follower follower : primary.followers) {
-          millis = Math.min(millis, follower.link.idLimitMillis());
-        }
-        anyShortened |= primary.writes.trySetIdWindow(millis) != usualMillis;
-      }
+    int millis = Math.min(usualMillis, node.host.links.idLimitMillis());
+    for (Follower follower : led.primary.followers) {
+      millis = Math.min(millis, follower.link.idLimitMillis());
     }
+    anyShortened |= led.writes.trySetIdWindow(millis) != usualMillis;
   }
 }

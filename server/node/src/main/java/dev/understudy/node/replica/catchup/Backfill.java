@@ -3,7 +3,8 @@ package dev.understudy.node.replica.catchup;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.node.link.Link;
 import dev.understudy.node.link.PeerMessage;
-import dev.understudy.node.replica.Replica;
+import dev.understudy.node.replica.protocol.CatchUps;
+import dev.understudy.node.replica.protocol.Replica;
 import dev.understudy.protocol.Entries;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * joins the two. That costs what was missed, where a full copy costs the whole state. It lasts for
  * one attachment, and the next goes on from what the shelf has by then.
  */
-public final class Backfill {
+final class Backfill implements CatchUps.GapFill {
   private final Replica replica;
   private final Link link;
   private final long ticket;
@@ -25,13 +26,13 @@ public final class Backfill {
     OVER
   }
 
-  public Backfill(Replica replica, Link link, long ticket) {
+  Backfill(Replica replica, Link link, long ticket) {
     this.replica = replica;
     this.link = link;
     this.ticket = ticket;
   }
 
-  /** Takes the next step, once the shelf is durable. */
+  @Override
   public void advance() {
     if (stage != Stage.STORING) {
       return;
@@ -53,6 +54,7 @@ public final class Backfill {
     }
   }
 
+  @Override
   public void onMissed(List<Entries> runs) {
     if (stage != Stage.ASKING) {
       return;

@@ -4,17 +4,19 @@ import dev.understudy.log.PartitionLog;
 import dev.understudy.log.SharedLogRange;
 import dev.understudy.node.link.Link;
 import dev.understudy.node.link.PeerMessage;
-import dev.understudy.node.replica.Replica;
+import dev.understudy.node.replica.protocol.CatchUps;
+import dev.understudy.node.replica.protocol.Replica;
 import dev.understudy.protocol.Entries;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A primary's side of a follower's {@link Backfill}, for one attachment. */
-public final class BackfillSource implements CatchUpPacer.Sender {
+final class BackfillSource implements CatchUps.GapSource, CatchUpPacer.Sender {
   /** An answer is one message, and this leaves its frame room for the largest entry. */
   private static final int MOST_ANSWER_BYTES = 4 << 20;
 
+  private final CatchUpPacer pacer;
   private final Replica replica;
   private final PartitionLog log;
   private final Link link;
@@ -22,17 +24,19 @@ public final class BackfillSource implements CatchUpPacer.Sender {
   private long throughIndex;
   private boolean closed;
 
-  public BackfillSource(Replica replica, Link link) {
+  BackfillSource(CatchUpPacer pacer, Replica replica, Link link) {
+    this.pacer = pacer;
     this.replica = replica;
     this.log = replica.log;
     this.link = link;
   }
 
+  @Override
   public void onLacks(PeerMessage.Lacks question) {
     nextIndex = log.summary().commonIndex(question.shelf()) + 1;
     throughIndex = question.throughIndex();
     if (hasWhatIsLacked()) {
-      replica.node.catchUpPacer.join(this, log.placeOf(nextIndex));
+      pacer.join(this, log.placeOf(nextIndex));
     } else {
       answer(List.of());
     }
@@ -61,16 +65,17 @@ public final class BackfillSource implements CatchUpPacer.Sender {
         runs.add(run.through(Math.min(run.lastIndex(), throughIndex)));
       }
     }
-    replica.node.catchUpPacer.onRead(this, runs);
+    pacer.onRead(this, runs);
     link.send(new PeerMessage.Missed(replica.partition, runs));
     if (runs.isEmpty() || runs.get(runs.size() - 1).lastIndex() == throughIndex) {
-      replica.node.catchUpPacer.leave(this);
+      pacer.leave(this);
     }
   }
 
+  @Override
   public void close() {
     closed = true;
-    replica.node.catchUpPacer.leave(this);
+    pacer.leave(this);
   }
 
   @Override

@@ -3,8 +3,9 @@ package dev.understudy.node.replica.catchup;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.log.SharedLogRange;
 import dev.understudy.node.link.Link;
-import dev.understudy.node.replica.Follower;
-import dev.understudy.node.replica.Replica;
+import dev.understudy.node.replica.protocol.CatchUps;
+import dev.understudy.node.replica.protocol.Follower;
+import dev.understudy.node.replica.protocol.Replica;
 import dev.understudy.protocol.Entries;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * Sends a follower the entries that have left the memory, a batch for each of its turns on the
  * link. It ends when the follower goes live or is detached.
  */
-public final class CatchUp implements CatchUpPacer.Sender {
+final class CatchUp implements CatchUps.Feed, CatchUpPacer.Sender {
   private final Follower follower;
+  private final CatchUpPacer pacer;
   private final Replica replica;
   private final PartitionLog log;
   private Stage stage = Stage.AWAITING_ACKS;
@@ -27,33 +29,36 @@ public final class CatchUp implements CatchUpPacer.Sender {
     OVER
   }
 
-  public CatchUp(Follower follower) {
+  CatchUp(CatchUpPacer pacer, Follower follower) {
+    this.pacer = pacer;
     this.follower = follower;
     this.replica = follower.primary.replica;
     this.log = replica.log;
   }
 
+  @Override
   public boolean isQueued() {
     return stage == Stage.QUEUED;
   }
 
-  /** The index after which entries should stay in memory. */
+  @Override
   public long cacheAfterIndex() {
     return cacheAfterIndex;
   }
 
-  /** Asks for a turn, once the follower has all that it was sent. */
+  @Override
   public void queue() {
     if (stage == Stage.AWAITING_ACKS) {
       stage = Stage.QUEUED;
-      replica.node.catchUpPacer.join(this, log.placeOf(follower.nextIndex()));
+      pacer.join(this, log.placeOf(follower.nextIndex()));
       hurryIfAwaited();
     }
   }
 
+  @Override
   public void hurryIfAwaited() {
     if (stage == Stage.QUEUED && follower.holdsCallsUp()) {
-      replica.node.catchUpPacer.hurry(this);
+      pacer.hurry(this);
     }
   }
 
@@ -83,15 +88,16 @@ public final class CatchUp implements CatchUpPacer.Sender {
       follower.primary.onDetached(follower);
       return;
     }
-    replica.node.catchUpPacer.onRead(this, runs);
+    pacer.onRead(this, runs);
     runs.forEach(follower::send);
     follower.sendCachedTail();
     cacheAfterIndex = Long.MAX_VALUE;
   }
 
+  @Override
   public void close() {
     stage = Stage.OVER;
-    replica.node.catchUpPacer.leave(this);
+    pacer.leave(this);
   }
 
   @Override

@@ -2,8 +2,11 @@ package dev.understudy.node.replica.catchup;
 
 import dev.understudy.env.Environment;
 import dev.understudy.node.link.Link;
-import dev.understudy.node.replica.Follower;
-import dev.understudy.node.replica.admission.WriteDelay;
+import dev.understudy.node.replica.health.WriteDelay;
+import dev.understudy.node.replica.protocol.CatchUps;
+import dev.understudy.node.replica.protocol.Follower;
+import dev.understudy.node.replica.protocol.LogReader;
+import dev.understudy.node.replica.protocol.Replica;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Stagger;
 import java.util.HashMap;
@@ -16,7 +19,7 @@ import java.util.Set;
  * Paces what this node's primaries ask of a peer that is back: to follow, to take what it has
  * missed, and to become a member. Whatever writes wait for is not held back.
  */
-public final class CatchUpPacer {
+public final class CatchUpPacer implements CatchUps {
   private static final int FULL_BATCHES_PER_PEER = 4;
 
   /** A node that was asked to follow thousands at once would fall silent over it. */
@@ -28,10 +31,11 @@ public final class CatchUpPacer {
   private final Environment env;
   private final WriteDelay writeDelay;
   private final int bytesPerPeer;
+  private final ReadTurns replays;
   private final Map<Integer, Peer> peers = new HashMap<>();
 
   /** Reads one partition's old entries for the peer at the end of a link. */
-  interface Sender extends ReadTurns.Reader {
+  interface Sender extends LogReader {
     Link link();
   }
 
@@ -54,14 +58,36 @@ public final class CatchUpPacer {
     this.bytesPerPeer = bytesPerPeer;
     this.writeDelay = writeDelay;
     this.env = env;
+    replays = new ReadTurns(env, ReadTurns.CROWD, bytesPerPeer, () -> 0);
   }
 
-  /** Returns whether a learner that no write waits for may be asked to follow now. */
+  @Override
+  public Feed feed(Follower follower) {
+    return new CatchUp(this, follower);
+  }
+
+  @Override
+  public GapSource gapSource(Replica replica, Link link) {
+    return new BackfillSource(this, replica, link);
+  }
+
+  @Override
+  public GapFill gapFill(Replica replica, Link link, long ticket) {
+    return new Backfill(replica, link, ticket);
+  }
+
+  @Override
+  public LogReader.Turns replays() {
+    return replays;
+  }
+
+  @Override
   public boolean tryOpen(Follower learner) {
     Set<Follower> opening = peerAt(learner.link).opening;
     return opening.size() < MOST_OPENING_PER_PEER && opening.add(learner);
   }
 
+  @Override
   public void onOpeningEnded(Follower follower) {
     Peer peer = peers.get(follower.link.peer());
     if (peer != null && peer.opening.remove(follower)) {
@@ -69,7 +95,7 @@ public final class CatchUpPacer {
     }
   }
 
-  /** A learner goes on from the log that it has. */
+  @Override
   public void onReturning(Follower learner) {
     Peer peer = peerAt(learner.link);
     peer.returning.add(learner);
@@ -79,7 +105,7 @@ public final class CatchUpPacer {
     }
   }
 
-  /** It has become a member, or is gone. */
+  @Override
   public void onReturnEnded(Follower follower) {
     Peer peer = peers.get(follower.link.peer());
     if (peer != null && peer.returning.remove(follower)) {
@@ -88,13 +114,14 @@ public final class CatchUpPacer {
     }
   }
 
-  /** A peer that is busy with many partitions' backlogs is slow to acknowledge. */
+  @Override
   public boolean isCrowded(Follower learner) {
     Peer peer = peers.get(learner.link.peer());
     return peer != null && peer.turns.isCrowded();
   }
 
   /** See {@link JoinTurns#isTurnOf}. */
+  @Override
   public boolean isTurnToJoin(Follower learner) {
     Peer peer = peers.get(learner.link.peer());
     if (peer == null || peer.mostReturning == 0 || !peer.returning.contains(learner)) {

@@ -1,8 +1,8 @@
 package dev.understudy.node.replica.catchup;
 
 import dev.understudy.env.Environment;
-import dev.understudy.node.replica.Follower;
-import dev.understudy.node.replica.admission.WriteDelay;
+import dev.understudy.node.replica.health.WriteDelay;
+import dev.understudy.node.replica.protocol.Follower;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;

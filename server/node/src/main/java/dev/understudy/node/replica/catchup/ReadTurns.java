@@ -4,11 +4,11 @@ import static dev.understudy.log.PartitionLog.NO_PLACE;
 
 import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
-import dev.understudy.log.PartitionLog;
 import dev.understudy.log.SharedLogRange;
-import dev.understudy.node.replica.Replica;
-import dev.understudy.node.replica.admission.WriteDelay;
+import dev.understudy.node.replica.health.WriteDelay;
 import dev.understudy.node.replica.membership.FailoverBacklog;
+import dev.understudy.node.replica.protocol.LogReader;
+import dev.understudy.node.replica.protocol.Replica;
 import dev.understudy.protocol.Entries;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * store. A few each read a batch of their own. A crowd's entries lie all mixed in the log, so it
  * passes over the log once and together, a stretch at a time. A few that writes wait for go first.
  */
-public final class ReadTurns {
+public final class ReadTurns implements LogReader.Turns {
   public static final int CROWD = 32;
   static final int BATCH_BYTES = 256 << 10;
 
@@ -46,24 +46,16 @@ public final class ReadTurns {
   /** Arrears that last longer are an overload, which must not keep old writes on one disk. */
   private static final long FAILOVER_NANOS = 2_000_000_000L;
 
-  /** One partition's reading. It has its turn until it leaves or joins again. */
-  public interface Reader {
-    Replica replica();
-
-    /** See {@link PartitionLog#readRuns}. */
-    void readBatch(int maxBytes, @Nullable SharedLogRange sharedLogRange);
-  }
-
   private final Environment env;
   private final int leastBatches;
   private final int mostBytes;
   private final LongSupplier unsentBytes;
 
   /** Each with the place of its next entry. */
-  private final Map<Reader, Long> waiting = new LinkedHashMap<>();
+  private final Map<LogReader, Long> waiting = new LinkedHashMap<>();
 
-  private final Set<Reader> awaited = new LinkedHashSet<>();
-  private final Set<Reader> reading = new HashSet<>();
+  private final Set<LogReader> awaited = new LinkedHashSet<>();
+  private final Set<LogReader> reading = new HashSet<>();
   private boolean grantDue;
   private long gathersUntilNanos;
   private boolean gathering;
@@ -100,6 +92,7 @@ public final class ReadTurns {
   }
 
   /** Whether one batch has lately taken all the room, as a long entry does. */
+  @Override
   public boolean hasLongBatches() {
     return usualBytes > mostBytes;
   }
@@ -113,19 +106,22 @@ public final class ReadTurns {
     gathersUntilNanos = nanos;
   }
 
-  public void join(Reader reader, long place) {
+  @Override
+  public void join(LogReader reader, long place) {
     reading.remove(reader);
     waiting.put(reader, place);
     grantSoon();
   }
 
   /** Moves it ahead if it waits, since writes wait for it. */
-  public void hurry(Reader reader) {
+  @Override
+  public void hurry(LogReader reader) {
     if (waiting.containsKey(reader) && awaited.add(reader)) {
       grantSoon();
     }
   }
 
+  @Override
   public void onRead(List<Entries> runs) {
     long bytes = 0;
     for (Entries run : runs) {
@@ -137,7 +133,8 @@ public final class ReadTurns {
   }
 
   /** Ends its turn, or its wait for one. */
-  public void leave(Reader reader) {
+  @Override
+  public void leave(LogReader reader) {
     awaited.remove(reader);
     if (reading.remove(reader) || waiting.remove(reader) != null) {
       grantSoon();
@@ -194,7 +191,7 @@ public final class ReadTurns {
   private void grantBatches() {
     long batches =
         Math.min(1 + mostBytes / usualBytes, Math.max(leastBatches, LEAST_BYTES / usualBytes));
-    Set<Reader> others = waiting.size() < CROWD ? waiting.keySet() : Set.of();
+    Set<LogReader> others = waiting.size() < CROWD ? waiting.keySet() : Set.of();
     while (reading.size() < batches && !(awaited.isEmpty() && others.isEmpty())) {
       start((awaited.isEmpty() ? others : awaited).iterator().next(), BATCH_BYTES, null);
     }
@@ -215,7 +212,7 @@ public final class ReadTurns {
     // However busy the node stays, the crowd must gain on the log's end.
     restsUntilPlace =
         waiting.keySet().iterator().next().replica().log.endPlace() + stretchBytes * 2 / 3;
-    List<Reader> within = new ArrayList<>();
+    List<LogReader> within = new ArrayList<>();
     waiting.forEach(
         (reader, place) -> {
           if (place < end) {
@@ -255,7 +252,7 @@ public final class ReadTurns {
     inStretch = false;
   }
 
-  private void start(Reader reader, int maxBytes, @Nullable SharedLogRange sharedLogRange) {
+  private void start(LogReader reader, int maxBytes, @Nullable SharedLogRange sharedLogRange) {
     awaited.remove(reader);
     waiting.remove(reader);
     reading.add(reader);

@@ -1,7 +1,7 @@
 package dev.understudy.node.replica.divergence;
 
 import dev.understudy.log.PartitionLog;
-import dev.understudy.node.replica.Replicas;
+import dev.understudy.node.replica.protocol.ReplicaHost;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.StoredConfig;
@@ -11,10 +11,10 @@ import java.util.TreeSet;
 
 /** The partitions whose logs here hold committed writes that their histories lack (rule 7). */
 public final class Divergences {
-  private final Replicas node;
+  private final ReplicaHost node;
   private final Set<Integer> diverged = new TreeSet<>();
 
-  public Divergences(Replicas node) {
+  public Divergences(ReplicaHost node) {
     this.node = node;
   }
 

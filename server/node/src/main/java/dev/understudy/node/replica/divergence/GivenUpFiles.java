@@ -10,7 +10,7 @@ import dev.understudy.log.PartitionLog;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.wire.Encoder;
-import dev.understudy.state.PartitionState;
+import dev.understudy.state.ReplicatedState;
 import dev.understudy.state.Stop;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.snapshot.Frames;
@@ -165,7 +165,7 @@ final class GivenUpFiles {
     }
 
     private void addState(Part part) {
-      PartitionState state = parts.state().partition(part.partition);
+      ReplicatedState state = parts.state().partition(part.partition);
       if (state.recoverableEnd() == null) {
         end(part);
         return;
@@ -176,7 +176,7 @@ final class GivenUpFiles {
     }
 
     /** A state that cannot be loaded gives no answer, and must not hold the others up. */
-    private void watchForStop(Part part, PartitionState state, int turn) {
+    private void watchForStop(Part part, ReplicatedState state, int turn) {
       if (Stop.isWhole(state.stop())) {
         onExport(part, turn, null);
       } else if (turn == endedExports) {
@@ -218,7 +218,7 @@ final class GivenUpFiles {
 
     /** The store itself keeps the files of a damaged state when that is erased. */
     private void onUnreadable(Part part) {
-      PartitionState state = parts.state().partition(part.partition);
+      ReplicatedState state = parts.state().partition(part.partition);
       Stop stop = state.stop();
       if (state.recoverableEnd() == null || (stop != null && stop.lasts() && !Stop.isWhole(stop))) {
         end(part);

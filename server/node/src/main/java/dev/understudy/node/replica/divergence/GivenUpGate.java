@@ -1,10 +1,10 @@
 package dev.understudy.node.replica.divergence;
 
 import dev.understudy.log.PartitionLog;
-import dev.understudy.node.replica.Replicas;
+import dev.understudy.node.replica.protocol.ReplicaHost;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
-import dev.understudy.state.PartitionState;
+import dev.understudy.state.ReplicatedState;
 import dev.understudy.state.machine.Position;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,7 +19,7 @@ public final class GivenUpGate {
   /** For a copy of which nobody can say how much the history shares. */
   public static final long UNKNOWN = -1;
 
-  private final Replicas node;
+  private final ReplicaHost node;
   private final GivenUpFiles files;
   private final Set<Integer> underWay = new HashSet<>();
 
@@ -32,7 +32,7 @@ public final class GivenUpGate {
    */
   private final Map<Integer, Long> superseded = new HashMap<>();
 
-  public GivenUpGate(Replicas node) {
+  public GivenUpGate(ReplicaHost node) {
     this.node = node;
     files = new GivenUpFiles(node.parts);
   }
@@ -120,7 +120,7 @@ public final class GivenUpGate {
   }
 
   private boolean hasStateApartFromLog(int partition, long sharedIndex) {
-    PartitionState state = node.parts.state().partition(partition);
+    ReplicatedState state = node.stateOf(partition);
     Position end = state.recoverableEnd();
     return end != null && end.index() > sharedIndex && !(state.exists() && state.isInLog());
   }
@@ -128,7 +128,7 @@ public final class GivenUpGate {
   /** A full copy may be ahead of the log. */
   private EntryId endOf(int partition) {
     PartitionLog log = node.parts.log().partition(partition);
-    Position state = node.parts.state().partition(partition).recoverableEnd();
+    Position state = node.stateOf(partition).recoverableEnd();
     return state != null
             && state.index() > log.lastIndex()
             && state.term() >= log.termAt(log.lastIndex())

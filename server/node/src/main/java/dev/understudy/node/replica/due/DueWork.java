@@ -2,8 +2,8 @@ package dev.understudy.node.replica.due;
 
 import dev.understudy.api.Rows;
 import dev.understudy.node.link.NodeClock;
-import dev.understudy.node.replica.Primary;
-import dev.understudy.node.replica.Replica;
+import dev.understudy.node.replica.LedPartition;
+import dev.understudy.node.replica.protocol.Primary;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
@@ -32,9 +32,9 @@ public final class DueWork implements SystemWork {
   /** With more entries than this that are not committed, the next round waits. */
   private static final int MOST_AHEAD = 128;
 
+  private final LedPartition led;
   private final Primary primary;
   private final PrimaryTerm primaryTerm;
-  private final Replica replica;
   private final DueQueue queue;
   private final NodeClock clock;
   private final DueRoom.Part room;
@@ -72,13 +72,13 @@ public final class DueWork implements SystemWork {
   private boolean isInRound = true;
   private boolean wasRefused;
 
-  public DueWork(Primary primary, DueQueue queue) {
-    this.primary = primary;
+  public DueWork(LedPartition led, DueQueue queue) {
+    this.led = led;
+    primary = led.primary;
     this.queue = queue;
-    primaryTerm = new PrimaryTerm(primary);
-    replica = primary.replica;
+    primaryTerm = new PrimaryTerm(led);
     room = queue.room.new Part(primary::canCommit);
-    clock = replica.node.parts.clock();
+    clock = led.node.parts.clock();
   }
 
   long dueMillis() {
@@ -86,7 +86,7 @@ public final class DueWork implements SystemWork {
   }
 
   int partition() {
-    return replica.partition;
+    return led.number;
   }
 
   boolean isBehind() {
@@ -137,7 +137,7 @@ public final class DueWork implements SystemWork {
 
   private boolean canRun() {
     return primaryTerm.canRun()
-        && (clock.cluster.hasHeardAPeer() || replica.config().members().size() == 1);
+        && (clock.cluster.hasHeardAPeer() || primary.replica.config().members().size() == 1);
   }
 
   /** Until now the worker has counted the listing among its open results. */
@@ -166,10 +166,10 @@ public final class DueWork implements SystemWork {
     }
     ListDue.Found found = take(result);
     floorMillis = Math.min(floorMillis, found.firstMillis());
-    queue.onListed(replica.partition, found.setbacks(), found.isPaused());
+    queue.onListed(led.number, found.setbacks(), found.isPaused());
     int logged = 0;
     while (logged < found.commands().size() && primaryTerm.mayLogAfter(logged)) {
-      replica.node.parts.env().reached("due work is logged");
+      led.node.parts.env().reached("due work is logged");
       roundIndex = primaryTerm.log(found.commands().get(logged++));
     }
     roundStart = roundIndex - logged;
@@ -218,11 +218,11 @@ public final class DueWork implements SystemWork {
     if (effect.kind() == Effect.Kind.REFUSED) {
       wasRefused |= isInRound && entry.index() > roundStart && entry.index() <= roundIndex;
     } else if (DroppedResults.is(effect.result())) {
-      queue.onDropped(replica.partition);
+      queue.onDropped(led.number);
     } else if (effect.result().length == 0 && effect.length() > 0) {
       SystemCommand command = SystemCommand.in(Objects.requireNonNull(entry.write()));
       if (command instanceof Fire || command instanceof PutOff) {
-        queue.onPutOff(replica.partition, primary.writes.mayGrow());
+        queue.onPutOff(led.number, led.writes.mayGrow());
       }
     }
   }
@@ -264,7 +264,7 @@ public final class DueWork implements SystemWork {
   public void abandon() {
     room.dropListing();
     room.releaseThrough(Long.MAX_VALUE);
-    queue.onListed(replica.partition, OverdueCounts.NONE, false);
+    queue.onListed(led.number, OverdueCounts.NONE, false);
     queue.remove(this);
     isInRound = true;
     hasRoundRun = false;

@@ -1,8 +1,8 @@
 package dev.understudy.node.replica.due;
 
-import dev.understudy.node.replica.Primary;
-import dev.understudy.node.replica.ReadRight;
-import dev.understudy.node.replica.Replica;
+import dev.understudy.node.replica.LedPartition;
+import dev.understudy.node.replica.protocol.Primary;
+import dev.understudy.node.replica.protocol.ReadRight;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.state.PartitionState;
 import dev.understudy.state.machine.SystemCommand;
@@ -10,23 +10,23 @@ import java.util.List;
 
 /** One term of a partition on its primary, as {@link SystemWork} may use it. */
 public final class PrimaryTerm {
+  private final LedPartition led;
   private final Primary primary;
-  private final Replica replica;
 
   /** How many commands it has logged or read in its latest turn. */
   private int calls;
 
-  public PrimaryTerm(Primary primary) {
-    this.primary = primary;
-    replica = primary.replica;
+  public PrimaryTerm(LedPartition led) {
+    this.led = led;
+    primary = led.primary;
   }
 
   public int partition() {
-    return replica.partition;
+    return led.number;
   }
 
   public long commitIndex() {
-    return replica.commitIndex();
+    return led.commitIndex();
   }
 
   /** Whether the term has committed, so that a read sees all that earlier ones did. */
@@ -45,25 +45,25 @@ public final class PrimaryTerm {
     return primary.isServing()
         && primary.isAllowedToCommit()
         && primary.canTakeWrites()
-        && replica.state.exists()
-        && !replica.state.isBusy()
-        && primary.writes.canRun()
-        && !replica.node.parts.clock().cluster.isTentative(false);
+        && led.state.exists()
+        && !led.state.isBusy()
+        && led.writes.canRun()
+        && !led.node.parts.clock().cluster.isTentative(false);
   }
 
   /** The version at which an operator last accepted a loss of the partition's writes, or 0. */
   public long forcedAt() {
-    return replica.config().forcedAt();
+    return primary.replica.config().forcedAt();
   }
 
   /** Whether the members' disks have room for more rows. */
   public boolean mayGrow() {
-    return primary.writes.mayGrow();
+    return led.writes.mayGrow();
   }
 
   /** Those of the partition's members. */
   public List<Integer> machines() {
-    return replica.config().members().stream()
+    return primary.replica.config().members().stream()
         .filter(member -> !member.isLogKeeper())
         .map(member -> NodeIds.machine(member.node()))
         .toList();
@@ -76,12 +76,12 @@ public final class PrimaryTerm {
 
   /** Runs work that no caller waits for, now or in its turn. By then the term may be over. */
   public void inTurn(Runnable work) {
-    replica.node.dueTurns.add(this, work);
+    led.node.dueTurns.add(this, work);
   }
 
   /** The same for the rest of a turn, which goes ahead of those that have not begun. */
   void resumeTurn(Runnable work) {
-    replica.node.dueTurns.addFirst(this, work);
+    led.node.dueTurns.addFirst(this, work);
   }
 
   /** Whether a turn that has logged so many commands may log another. */
@@ -100,7 +100,7 @@ public final class PrimaryTerm {
   }
 
   private long nanosFor(int commands) {
-    return commands * replica.state.laterCallNanos();
+    return commands * led.state.laterCallNanos();
   }
 
   boolean hasRoom() {
@@ -109,32 +109,32 @@ public final class PrimaryTerm {
 
   /** Whether more calls would only hold up the partition's own callers. */
   public boolean hasOwnQueue() {
-    return replica.state.ownQueueNanos() >= DueTurns.SHORT_QUEUE_NANOS;
+    return led.state.ownQueueNanos() >= DueTurns.SHORT_QUEUE_NANOS;
   }
 
   private long queueNanos() {
-    return replica.state.queueNanos();
+    return led.state.queueNanos();
   }
 
   /** Logs an encoded system command, if it {@link #canRun}, and returns its index. */
   public long log(byte[] command) {
-    replica.node.gauge().onLaterCall();
+    led.node.gauge().onLaterCall();
     calls++;
-    return primary.writes.runSystem(command);
+    return led.writes.runSystem(command);
   }
 
   /** Runs one as a read, if it {@link #canRun}. The answer waits until all it saw is committed. */
   public void read(SystemCommand command, PartitionState.Answer answer) {
     calls++;
-    replica.state.read(command.encode(), answer);
+    led.state.read(command.encode(), answer);
   }
 
   /** Takes room for so many bytes from what the node keeps for requests, if there is any. */
   public boolean tryHold(int bytes) {
-    return primary.allowance.tryTake(bytes);
+    return led.allowance.tryTake(bytes);
   }
 
   public void release(int bytes) {
-    primary.allowance.giveBack(bytes);
+    led.allowance.giveBack(bytes);
   }
 }

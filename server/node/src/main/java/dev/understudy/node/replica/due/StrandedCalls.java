@@ -1,7 +1,7 @@
 package dev.understudy.node.replica.due;
 
-import dev.understudy.node.replica.Primary;
-import dev.understudy.node.replica.Replica;
+import dev.understudy.node.replica.LedPartition;
+import dev.understudy.node.replica.protocol.Primary;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.state.machine.Fire;
 import dev.understudy.state.machine.ListBacklogs;
@@ -17,32 +17,32 @@ public final class StrandedCalls {
   private static final long LOOK_NANOS = 500_000_000;
   private static final int MOST_LISTED = 32;
 
+  private final LedPartition led;
   private final Primary primary;
-  private final Replica replica;
   private long nextLookNanos;
 
-  public StrandedCalls(Primary primary) {
-    this.primary = primary;
-    replica = primary.replica;
+  public StrandedCalls(LedPartition led) {
+    this.led = led;
+    primary = led.primary;
   }
 
   public void onTick(long nowNanos) {
-    if (!replica.node.hasLaterCalls
+    if (!led.node.hasLaterCalls
         || !primary.commitWait.decidesOnGoingAlone()
         || primary.commitWait.nanos() > 0
         || nowNanos < nextLookNanos) {
       return;
     }
     nextLookNanos = nowNanos + LOOK_NANOS;
-    if (primary.isServing() ? primary.writes.hasOpenSystemWrite() : !primary.isHistorySettled()) {
+    if (primary.isServing() ? led.writes.hasOpenSystemWrite() : !primary.isHistorySettled()) {
       // No look can tell what such entries have left.
       primary.commitWait.noteUnloggedCall();
-    } else if (replica.state.exists()
-        && !replica.state.isBusy()
-        && replica.state.appliedIndex() >= primary.readableIndex()) {
+    } else if (led.state.exists()
+        && !led.state.isBusy()
+        && led.state.appliedIndex() >= led.readableIndex()) {
       look(new ListBacklogs(0), found -> !ListBacklogs.RESULT.fromBytes(found).isEmpty());
       look(
-          new ListDue(0, replica.node.parts.clock().steadyMillis(), MOST_LISTED),
+          new ListDue(0, led.node.parts.clock().steadyMillis(), MOST_LISTED),
           StrandedCalls::hasTimer);
     }
   }
@@ -53,7 +53,7 @@ public final class StrandedCalls {
   }
 
   private void look(SystemCommand listing, Predicate<byte[]> showsACall) {
-    replica.state.read(
+    led.state.read(
         listing.encode(),
         (status, found) -> {
           if (status == Status.OK && primary.isLeading() && showsACall.test(found)) {

@@ -1,9 +1,9 @@
 package dev.understudy.node.replica.health;
 
 import dev.understudy.node.link.NodeParts;
-import dev.understudy.node.replica.Primary;
-import dev.understudy.node.replica.Replica;
-import dev.understudy.node.replica.Writes;
+import dev.understudy.node.replica.protocol.Primary;
+import dev.understudy.node.replica.protocol.PrimaryPartitions;
+import dev.understudy.node.replica.protocol.Replica;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.operations.Span;
 
@@ -20,7 +20,7 @@ public final class CommitWait {
 
   private final Primary primary;
   private final Replica replica;
-  private final Writes writes;
+  private final PrimaryPartitions partitions;
   private final NodeParts parts;
 
   /** Since when a caller has waited for a commit and none has come, or 0. */
@@ -38,7 +38,7 @@ public final class CommitWait {
   public CommitWait(Primary primary) {
     this.primary = primary;
     replica = primary.replica;
-    writes = primary.writes;
+    partitions = primary.partitions;
     parts = replica.node.parts;
   }
 
@@ -69,12 +69,12 @@ public final class CommitWait {
    * write.
    */
   private boolean isCommitAwaited() {
-    if (!writes.isEmpty() || isUnloggedCallWaiting) {
+    if (partitions.hasWrites() || isUnloggedCallWaiting) {
       return true;
     } else if (!primary.isServing()) {
       return primary.isLeading() && !primary.isHistorySettled();
     }
-    return writes.isReadBehindSystemWrite();
+    return partitions.isReadBehindSystemWrite();
   }
 
   /** When a standstill last ended, with leave to commit or with the first commit. */
@@ -139,7 +139,7 @@ public final class CommitWait {
       owesFirstCommit = false;
       parts.noteStep(Span.Step.FIRST_COMMIT);
     }
-    long oldestNanos = writes.oldestNanos();
+    long oldestNanos = partitions.oldestWriteNanos();
     if (oldestNanos != 0) {
       long waitedNanos = parts.clock().turnNanos() - oldestNanos;
       parts.state().observeWriteLatency(waitedNanos);
@@ -152,12 +152,14 @@ public final class CommitWait {
     isUnloggedCallWaiting = false;
     replica.writeWaitsSinceNanos = 0;
     askedNanos =
-        index < replica.log.lastIndex() || writes.anyAfter(index) ? parts.clock().turnNanos() : 0;
+        index < replica.log.lastIndex() || partitions.hasWritesAfter(index)
+            ? parts.clock().turnNanos()
+            : 0;
   }
 
   /** Passes the wait on to the next term, here or elsewhere. */
   public void onResigning() {
-    if (writes.isEmpty()) {
+    if (!partitions.hasWrites()) {
       return;
     }
     if (replica.writeWaitsSinceNanos == 0) {

@@ -1,7 +1,7 @@
 package dev.understudy.node.replica.health;
 
 import dev.understudy.node.link.Link;
-import dev.understudy.node.replica.Follower;
+import dev.understudy.node.replica.protocol.Follower;
 
 /** Has a node complain of a member that holds commits up for too long behind a congested link. */
 public final class CongestionLimit {

@@ -1,7 +1,7 @@
 package dev.understudy.node.replica.health;
 
-import dev.understudy.node.replica.Replica;
-import dev.understudy.node.replica.Replicas;
+import dev.understudy.node.replica.protocol.Replica;
+import dev.understudy.node.replica.protocol.ReplicaHost;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -12,11 +12,11 @@ public final class DiskTroubles {
   /** An idle node would otherwise learn of a hung disk only by holding up its next write. */
   private static final long IDLE_PROBE_INTERVAL_NANOS = 4_000_000_000L;
 
-  private final Replicas node;
+  private final ReplicaHost node;
   private final Map<Replica, Long> damagedSinceNanos = new LinkedHashMap<>();
   private long probedNanos;
 
-  public DiskTroubles(Replicas node) {
+  public DiskTroubles(ReplicaHost node) {
     this.node = node;
   }
 

@@ -1,13 +1,10 @@
 package dev.understudy.node.replica.health;
 
 import dev.understudy.node.link.PeerMessage.Fitness;
-import dev.understudy.node.replica.Caller;
-import dev.understudy.node.replica.Follower;
-import dev.understudy.node.replica.Primary;
-import dev.understudy.node.replica.Replica;
-import dev.understudy.protocol.CallMessage;
+import dev.understudy.node.replica.protocol.Follower;
+import dev.understudy.node.replica.protocol.Primary;
+import dev.understudy.node.replica.protocol.Replica;
 import dev.understudy.state.Stop;
-import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** A primary whose state has stopped hands over. If nobody can take over, it tells callers why. */
@@ -27,15 +24,9 @@ public final class StoppedPrimaryHandover {
     return reached != null;
   }
 
-  /** Answers a request that cannot be taken, and returns whether it was one. */
-  public boolean turnsAway(Caller caller, CallMessage.Request request) {
-    if (reached == null) {
-      return false;
-    }
-    String reason = "partition %d has stopped: %s".formatted(replica.partition, reached.reason());
-    caller.answer(
-        request.tag(), CallMessage.Status.INVALID, reason.getBytes(StandardCharsets.UTF_8));
-    return true;
+  /** What callers are told in place of an answer, if anything. */
+  public @Nullable Stop reached() {
+    return reached;
   }
 
   /** Takes the step that is due, and returns whether more may follow. */

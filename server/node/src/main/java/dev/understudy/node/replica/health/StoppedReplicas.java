@@ -2,10 +2,10 @@ package dev.understudy.node.replica.health;
 
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
-import dev.understudy.node.replica.Backup;
-import dev.understudy.node.replica.Primary;
-import dev.understudy.node.replica.Replica;
-import dev.understudy.node.replica.Replicas;
+import dev.understudy.node.replica.protocol.Backup;
+import dev.understudy.node.replica.protocol.Primary;
+import dev.understudy.node.replica.protocol.Replica;
+import dev.understudy.node.replica.protocol.ReplicaHost;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.StoppedReplica;
 import dev.understudy.protocol.wire.Levels;
@@ -36,7 +36,7 @@ public final class StoppedReplicas {
   private static final long LONGEST_SILENCE_NANOS = 10 * PATIENCE_NANOS;
   private static final int MOST_REPORTED = 16;
 
-  private final Replicas node;
+  private final ReplicaHost node;
   private final Map<Integer, Case> cases = new TreeMap<>();
 
   private enum Stage {
@@ -59,7 +59,7 @@ public final class StoppedReplicas {
     }
   }
 
-  public StoppedReplicas(Replicas node) {
+  public StoppedReplicas(ReplicaHost node) {
     this.node = node;
   }
 
@@ -211,7 +211,7 @@ public final class StoppedReplicas {
   }
 
   /** Those that keep a partition out of service come first. */
-  List<StoppedReplica> report() {
+  public List<StoppedReplica> report() {
     List<StoppedReplica> stopped = new ArrayList<>();
     for (Case each : cases.values()) {
       Stop stop = of(each.replica);

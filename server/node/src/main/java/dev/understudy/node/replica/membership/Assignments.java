@@ -2,16 +2,16 @@ package dev.understudy.node.replica.membership;
 
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.link.PeerMessage.Configure;
-import dev.understudy.node.replica.Replica;
-import dev.understudy.node.replica.ReplicaTable;
-import dev.understudy.node.replica.Replicas;
 import dev.understudy.node.replica.divergence.GivenUpGate;
+import dev.understudy.node.replica.protocol.Replica;
+import dev.understudy.node.replica.protocol.ReplicaHost;
+import dev.understudy.node.replica.protocol.ReplicaTable;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Era;
 import dev.understudy.protocol.Invariant;
 import dev.understudy.protocol.Member;
-import dev.understudy.state.PartitionState;
+import dev.understudy.state.ReplicatedState;
 import dev.understudy.state.machine.Position;
 import java.util.Collection;
 import java.util.Comparator;
@@ -29,7 +29,7 @@ public final class Assignments {
   private static final Comparator<Configure> BY_VERSION =
       Comparator.comparingLong(news -> news.config().version());
 
-  private final Replicas node;
+  private final ReplicaHost node;
   private final NodeParts parts;
   private final Member self;
   private final long registeredVersion;
@@ -44,7 +44,7 @@ public final class Assignments {
 
   private Era reconsideredIn = Era.FIRST;
 
-  public Assignments(Replicas node, long registeredVersion, IntConsumer onRouteChanged) {
+  public Assignments(ReplicaHost node, long registeredVersion, IntConsumer onRouteChanged) {
     this.node = node;
     this.parts = node.parts;
     this.self = node.self;
@@ -123,7 +123,7 @@ public final class Assignments {
     if (!mustStartAfresh(config)) {
       return true;
     }
-    PartitionState state = parts.state().partition(config.partition());
+    ReplicatedState state = node.stateOf(config.partition());
     return (state.exists() && state.isInLog())
         || node.givenUp.mayDestroyAfter(
             parts.log().partition(config.partition()).baseIndex(), config);
@@ -132,7 +132,7 @@ public final class Assignments {
   /** A copy that `recover` could use stays, idle, until the managers have looked afresh. */
   private void depart(Config config, @Nullable Replica replica) {
     int partition = config.partition();
-    Position end = parts.state().partition(partition).recoverableEnd();
+    Position end = node.stateOf(partition).recoverableEnd();
     if (end == null || end.index() == 0) {
       delete(config);
       return;
@@ -171,7 +171,7 @@ public final class Assignments {
   private void create(Config config) {
     int partition = config.partition();
     if (mustStartAfresh(config)) {
-      PartitionState state = parts.state().partition(partition);
+      ReplicatedState state = node.stateOf(partition);
       if (state.recoverableEnd() != null) {
         state.recover();
         parts.log().partition(partition).setDamaged(false);

@@ -3,10 +3,10 @@ package dev.understudy.node.replica.membership;
 import dev.understudy.env.Environment;
 import dev.understudy.node.link.NodeClock;
 import dev.understudy.node.replica.Caller;
-import dev.understudy.node.replica.Primary;
-import dev.understudy.node.replica.Replicas;
 import dev.understudy.node.replica.admission.Admission;
 import dev.understudy.node.replica.admission.ClientBacklogs;
+import dev.understudy.node.replica.protocol.Primary;
+import dev.understudy.node.replica.protocol.ReplicaHost;
 import dev.understudy.protocol.CallMessage.ReadRequest;
 import dev.understudy.protocol.CallMessage.Request;
 import dev.understudy.protocol.CallMessage.Status;
@@ -15,6 +15,7 @@ import dev.understudy.protocol.Config;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.BiPredicate;
 
 /**
  * The work that a failure has left: configurations to take, writes to commit, and the calls that
@@ -58,7 +59,8 @@ public final class FailoverBacklog {
   private static final long MOST_BYTES = 16 << 20;
 
   private final Environment env;
-  private final Replicas node;
+  private final ReplicaHost node;
+  private final BiPredicate<Caller, Request> offer;
   private final PriorityQueue<Item> items = new PriorityQueue<>();
   private final ClientBacklogs backlogs = new ClientBacklogs();
   private final Runnable workOff = this::workOff;
@@ -88,14 +90,14 @@ public final class FailoverBacklog {
   private interface Job {
     int partition();
 
-    default Rank rank(Replicas node) {
+    default Rank rank(ReplicaHost node) {
       return Rank.BY_AGE;
     }
 
     /** Counted in calls. */
     int cost();
 
-    void run(Replicas node);
+    void run(ReplicaHost node);
   }
 
   private record Item(Rank rank, long sinceNanos, long serial, Job job)
@@ -111,7 +113,9 @@ public final class FailoverBacklog {
     }
   }
 
-  public FailoverBacklog(Replicas node) {
+  /** A call that has its turn is offered to its partition, which may be led elsewhere by then. */
+  public FailoverBacklog(ReplicaHost node, BiPredicate<Caller, Request> offer) {
+    this.offer = offer;
     this.env = node.parts.env();
     this.node = node;
   }
@@ -155,7 +159,7 @@ public final class FailoverBacklog {
   public void addCommits(Primary primary) {
     long committed = primary.replica.commitIndex();
     long waiting = primary.replica.log.lastIndex() - committed;
-    long oldestNanos = primary.writes.oldestNanos();
+    long oldestNanos = primary.partitions.oldestWriteNanos();
     if (waiting <= STRETCH_ENTRIES || oldestNanos == 0) {
       return;
     }
@@ -249,9 +253,9 @@ public final class FailoverBacklog {
 
   private record TakeConfig(int partition) implements Job {
     @Override
-    public Rank rank(Replicas node) {
-      Primary primary = node.pushedConfigs.primaryOf(partition);
-      return primary != null && primary.hasLightCaller() ? Rank.LIGHT : Rank.CONFIG;
+    public Rank rank(ReplicaHost node) {
+      Primary primary = node.primaryOf(partition);
+      return primary != null && primary.partitions.hasLightCaller() ? Rank.LIGHT : Rank.CONFIG;
     }
 
     @Override
@@ -260,7 +264,7 @@ public final class FailoverBacklog {
     }
 
     @Override
-    public void run(Replicas node) {
+    public void run(ReplicaHost node) {
       node.pushedConfigs.take(partition);
     }
   }
@@ -277,7 +281,7 @@ public final class FailoverBacklog {
     }
 
     @Override
-    public void run(Replicas node) {
+    public void run(ReplicaHost node) {
       primary.commitLimit = Math.max(primary.commitLimit, limit);
       primary.advance();
     }
@@ -290,7 +294,7 @@ public final class FailoverBacklog {
     }
 
     @Override
-    public Rank rank(Replicas node) {
+    public Rank rank(ReplicaHost node) {
       return caller.isLight() ? Rank.LIGHT : Rank.BY_AGE;
     }
 
@@ -300,8 +304,8 @@ public final class FailoverBacklog {
     }
 
     @Override
-    public void run(Replicas node) {
-      if (!node.offerNow(caller, request)) {
+    public void run(ReplicaHost node) {
+      if (!node.failoverBacklog.offer.test(caller, request)) {
         caller.redirect(request.tag(), request.partition(), Status.NOT_PRIMARY);
       }
     }

@@ -1,9 +1,9 @@
 package dev.understudy.node.replica.membership;
 
 import dev.understudy.node.link.PeerMessage.Fitness;
-import dev.understudy.node.replica.Follower;
-import dev.understudy.node.replica.Primary;
-import dev.understudy.node.replica.Replica;
+import dev.understudy.node.replica.protocol.Follower;
+import dev.understudy.node.replica.protocol.Primary;
+import dev.understudy.node.replica.protocol.Replica;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;

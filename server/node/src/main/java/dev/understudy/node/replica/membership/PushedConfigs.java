@@ -2,9 +2,9 @@ package dev.understudy.node.replica.membership;
 
 import dev.understudy.env.Environment;
 import dev.understudy.node.link.PeerMessage.Configure;
-import dev.understudy.node.replica.Primary;
-import dev.understudy.node.replica.Replica;
-import dev.understudy.node.replica.Replicas;
+import dev.understudy.node.replica.protocol.Primary;
+import dev.understudy.node.replica.protocol.Replica;
+import dev.understudy.node.replica.protocol.ReplicaHost;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
@@ -37,7 +37,7 @@ public final class PushedConfigs {
   private static final int WARMED_TOGETHER = 64;
 
   private final Environment env;
-  private final Replicas node;
+  private final ReplicaHost node;
   private final long registeredVersion;
   private final IntConsumer onRouteChanged;
   private final Int2ObjectHashMap<Config> pending = new Int2ObjectHashMap<>();
@@ -54,7 +54,7 @@ public final class PushedConfigs {
 
   private final Runnable takeAtLeisure = this::takeAtLeisure;
 
-  public PushedConfigs(Replicas node, long registeredVersion, IntConsumer onRouteChanged) {
+  public PushedConfigs(ReplicaHost node, long registeredVersion, IntConsumer onRouteChanged) {
     this.registeredVersion = registeredVersion;
     this.env = node.parts.env();
     this.node = node;
@@ -159,7 +159,7 @@ public final class PushedConfigs {
 
   boolean hasTakeover(int partition) {
     Config waiting = pending.isEmpty() ? null : pending.get(partition);
-    return waiting != null && appointsThisNode(waiting) && primaryOf(partition) == null;
+    return waiting != null && appointsThisNode(waiting) && node.primaryOf(partition) == null;
   }
 
   /** Passes on an earlier primary's resignation, or keeps it with the takeover that it concerns. */
@@ -173,7 +173,7 @@ public final class PushedConfigs {
   }
 
   private void tellOfResignation(int partition, long term) {
-    Primary primary = primaryOf(partition);
+    Primary primary = node.primaryOf(partition);
     if (primary != null) {
       primary.onResigned(term);
     }
@@ -189,7 +189,7 @@ public final class PushedConfigs {
   private void queue(Config config, @Nullable Config known) {
     int partition = config.partition();
     pending.put(partition, config);
-    Primary primary = primaryOf(partition);
+    Primary primary = node.primaryOf(partition);
     boolean takesOver = primary == null && appointsThisNode(config);
     long tailNanos = takesOver ? uncommittedSinceNanos(partition) : 0;
     if (tailNanos != 0) {
@@ -198,7 +198,7 @@ public final class PushedConfigs {
         ? takesOver && known == null
         : primary.term != config.term()
             || (primary.isAwaited() && !onlyAdds(primary.replica.config(), config))) {
-      long oldestNanos = primary == null ? 0 : primary.writes.oldestNanos();
+      long oldestNanos = primary == null ? 0 : primary.partitions.oldestWriteNanos();
       node.failoverBacklog.addConfig(
           partition, oldestNanos == 0 ? node.parts.clock().turnNanos() : oldestNanos);
     } else {
@@ -239,11 +239,6 @@ public final class PushedConfigs {
 
   private boolean appointsThisNode(Config config) {
     return config.primary().node() == node.self.node();
-  }
-
-  @Nullable Primary primaryOf(int partition) {
-    Replica replica = node.assignments.replica(partition);
-    return replica == null ? null : replica.primary();
   }
 
   /**

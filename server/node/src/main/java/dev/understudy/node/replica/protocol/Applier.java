@@ -1,12 +1,11 @@
-package dev.understudy.node.replica;
+package dev.understudy.node.replica.protocol;
 
 import dev.understudy.log.PartitionLog;
 import dev.understudy.log.SharedLogRange;
-import dev.understudy.node.replica.catchup.ReadTurns;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.Decoder;
-import dev.understudy.state.PartitionState;
+import dev.understudy.state.ReplicatedState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,10 +13,10 @@ import org.jspecify.annotations.Nullable;
  * Feeds one partition's committed entries to its state, from memory or back from the disk. Runs
  * pass through as they are, so the loop's work does not grow with their length.
  */
-public final class Applier implements ReadTurns.Reader {
+public final class Applier implements LogReader {
   private final Replica replica;
   private final PartitionLog log;
-  private final PartitionState state;
+  private final ReplicatedState state;
   private List<Entries> readBack = List.of();
   private boolean reading;
   private boolean hasTurn;
@@ -42,7 +41,7 @@ public final class Applier implements ReadTurns.Reader {
     }
     if (hasTurn && (!state.exists() || state.appliedIndex() >= replica.commitIndex())) {
       hasTurn = false;
-      replica.node.replays.leave(this);
+      replica.node.catchUps.replays().leave(this);
       dropReadBack();
     }
   }
@@ -77,7 +76,7 @@ public final class Applier implements ReadTurns.Reader {
   private void hurryIfAwaited() {
     Primary primary = reading ? replica.primary() : null;
     if (primary != null && primary.isAwaited()) {
-      replica.node.replays.hurry(this);
+      replica.node.catchUps.replays().hurry(this);
     }
   }
 
@@ -90,7 +89,7 @@ public final class Applier implements ReadTurns.Reader {
         reading = true;
         hasTurn = false;
         dropReadBack();
-        replica.node.replays.join(this, log.placeOf(index));
+        replica.node.catchUps.replays().join(this, log.placeOf(index));
       }
       hurryIfAwaited();
       return false;
@@ -106,7 +105,7 @@ public final class Applier implements ReadTurns.Reader {
         termWithEffects = run.term();
         return true;
       }
-      state.apply(entry, null);
+      state.apply(entry);
     } while (in.remaining() > 0 && state.appliedIndex() == index++ && canApply());
     return true;
   }
@@ -128,10 +127,11 @@ public final class Applier implements ReadTurns.Reader {
   @Override
   public void readBatch(int maxBytes, @Nullable SharedLogRange sharedLogRange) {
     if ((replica.node.readBacks.isFull() && state.isBusy())
-        || (replica.node.replays.hasLongBatches() && (state.isBusy() || state.isBehind()))) {
+        || (replica.node.catchUps.replays().hasLongBatches()
+            && (state.isBusy() || state.isBehind()))) {
       // It asks again when the state is ready.
       reading = false;
-      replica.node.replays.leave(this);
+      replica.node.catchUps.replays().leave(this);
       return;
     }
     isFarBehind = sharedLogRange != null && sharedLogRange.endPlace() < log.endPlace();
@@ -145,7 +145,7 @@ public final class Applier implements ReadTurns.Reader {
   private void onRead(List<Entries> runs, boolean inStretch) {
     reading = false;
     hasTurn = true;
-    replica.node.replays.onRead(runs);
+    replica.node.catchUps.replays().onRead(runs);
     // An entry past the commit point could still be replaced.
     long commitIndex = replica.commitIndex();
     readBack =
@@ -156,7 +156,7 @@ public final class Applier implements ReadTurns.Reader {
     replica.node.readBacks.add(this, readBack);
     // A state that has stopped would keep its turn for good, unless a stretch's end takes it.
     if (!inStretch || readBack.isEmpty() || replica.isRemoved()) {
-      replica.node.replays.leave(this);
+      replica.node.catchUps.replays().leave(this);
     }
     replica.onReady();
   }

@@ -1,4 +1,4 @@
-package dev.understudy.node.replica;
+package dev.understudy.node.replica.protocol;
 
 /**
  * What a replica does for its partition. {@link Replica} makes every transition:

@@ -1,20 +1,16 @@
-package dev.understudy.node.replica;
+package dev.understudy.node.replica.protocol;
 
 import dev.understudy.env.Environment;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.node.link.Link;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.link.PeerMessage;
-import dev.understudy.node.replica.admission.Admission;
-import dev.understudy.node.replica.catchup.CopyWait;
-import dev.understudy.node.replica.due.StrandedCalls;
 import dev.understudy.node.replica.health.CommitWait;
 import dev.understudy.node.replica.health.StoppedPrimaryHandover;
 import dev.understudy.node.replica.health.StoppedReplicas;
 import dev.understudy.node.replica.membership.FailoverBacklog;
 import dev.understudy.node.replica.membership.Proposer;
 import dev.understudy.protocol.Activity;
-import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
@@ -29,7 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One term of a partition on this node: it takes over, then numbers and commits writes. */
+/** One term of a partition on this node: it takes over, then orders and commits entries. */
 public final class Primary implements ReplicaRole {
   private enum Phase {
     /** Fencing the others and completing the log. */
@@ -46,16 +42,13 @@ public final class Primary implements ReplicaRole {
 
   public final Replica replica;
   public final long term;
-  public final Admission.Allowance allowance;
   public final Followers followers;
-  public final Writes writes;
+  public final PrimaryPartitions partitions;
   public final CommitWait commitWait;
   public final CopyWait copyWait;
   public final StoppedPrimaryHandover stoppedPrimaryHandover;
   public final LeaseGrace grace;
   public final ReadRight readRight;
-  private final Reads reads;
-  private final StrandedCalls strandedCalls;
   private final Proposer proposer;
   private final NodeParts parts;
   private final long previousTerm;
@@ -111,14 +104,11 @@ public final class Primary implements ReplicaRole {
     this.replica = replica;
     this.parts = replica.node.parts;
     this.term = replica.config().term();
-    allowance = replica.node.admission.new Allowance(this::canCommit);
     followers = new Followers(this);
-    writes = new Writes(this);
+    partitions = replica.node.owner.lead(this);
     commitWait = new CommitWait(this);
     copyWait = new CopyWait(this);
     stoppedPrimaryHandover = new StoppedPrimaryHandover(this);
-    strandedCalls = new StrandedCalls(this);
-    reads = new Reads(this);
     proposer = new Proposer(this);
     readRight = new ReadRight(this);
     grace = new LeaseGrace(parts.env(), this::advance);
@@ -134,10 +124,8 @@ public final class Primary implements ReplicaRole {
   }
 
   void listParts(List<Object> found) {
-    Collections.addAll(
-        found, allowance, commitWait, stoppedPrimaryHandover, grace, readRight, proposer);
-    writes.listParts(found);
-    reads.listParts(found);
+    Collections.addAll(found, commitWait, stoppedPrimaryHandover, grace, readRight, proposer);
+    partitions.listParts(found);
   }
 
   /** Whether the log is complete and new writes are logged. */
@@ -157,13 +145,9 @@ public final class Primary implements ReplicaRole {
   /** Whether a call or an entry waits for something, or the term has yet to commit. */
   public boolean isAwaited() {
     return !isServing()
-        || !writes.isEmpty()
-        || !reads.isEmpty()
+        || partitions.hasWrites()
+        || partitions.hasWaitingReads()
         || replica.commitIndex() < replica.log.lastIndex();
-  }
-
-  public boolean hasLightCaller() {
-    return writes.hasLightCaller() || reads.hasLightCaller();
   }
 
   /** Whether nothing is known to keep a new write from committing. */
@@ -200,11 +184,6 @@ public final class Primary implements ReplicaRole {
     return knowsEveryOutcome() && config.evidence().floor().term() >= config.forcedAt();
   }
 
-  /** What a read must see, however early it came. */
-  public long readableIndex() {
-    return isServing() ? firstIndex : replica.commitIndex();
-  }
-
   /** The life that is proposed would become sure, though this one had acknowledged in its place. */
   boolean proposesAnotherThan(Member life) {
     Member proposed = proposer.proposedOn(life.node());
@@ -235,25 +214,8 @@ public final class Primary implements ReplicaRole {
     return would;
   }
 
-  public void onRequest(Caller caller, CallMessage.Request request) {
-    if (stoppedPrimaryHandover.turnsAway(caller, request)) {
-      return;
-    }
-    commitWait.endIfOver();
-    if (request instanceof CallMessage.WriteRequest write) {
-      writes.take(caller, write);
-      replica.node.watch(this);
-    } else {
-      reads.take(caller, (CallMessage.ReadRequest) request);
-      if (!reads.isEmpty()) {
-        replica.node.watch(this);
-      }
-    }
-    commitWait.noteCaller();
-  }
-
   /** Logs entries here and sends them to the followers, without waiting for earlier ones. */
-  void append(Entries entries) {
+  public void append(Entries entries) {
     replica.log.append(entries);
     followers.onAppended(entries);
   }
@@ -279,7 +241,7 @@ public final class Primary implements ReplicaRole {
     if (isLeading()) {
       followers.forEach(Follower::align);
     }
-    replica.node.watch(this);
+    watch();
     advance();
   }
 
@@ -349,7 +311,7 @@ public final class Primary implements ReplicaRole {
       takeover.onDetached(follower);
     }
     proposer.onDetached(follower);
-    replica.node.watch(this);
+    watch();
   }
 
   /** Takes every step that has become possible. */
@@ -364,7 +326,7 @@ public final class Primary implements ReplicaRole {
       } else if (!isSettled() && !mayRaiseFloorLater()) {
         proposer.considerMembers();
       }
-      reads.serve();
+      partitions.serveReads();
     }
     if (phase == Phase.RELEASED) {
       proposer.insist(Kind.RELEASE, parting);
@@ -428,8 +390,8 @@ public final class Primary implements ReplicaRole {
       proposer.reportOpening(evidence);
     }
     followers.forEach(Follower::align);
-    writes.onLeading();
-    if (!reads.isEmpty()) {
+    partitions.onLeading();
+    if (partitions.hasWaitingReads()) {
       commitWait.noteCaller();
     }
   }
@@ -470,7 +432,7 @@ public final class Primary implements ReplicaRole {
     replica.commitNew(index);
     followers.onCommitted();
 
-    needsTick &= !writes.isEmpty() || replica.state.stop() != null || waitsForSomething();
+    needsTick &= partitions.hasWrites() || replica.state.stop() != null || waitsForSomething();
   }
 
   /** A deposed primary that is still in touch spares its successor the wait. */
@@ -489,8 +451,13 @@ public final class Primary implements ReplicaRole {
     replica.announce(Activity.RELEASED);
   }
 
+  /** Has it visited at each tick, until nothing waits. */
+  public void watch() {
+    replica.node.waiting.add(this);
+  }
+
   void serveReads() {
-    reads.serve();
+    partitions.serveReads();
   }
 
   /** Retries what is stuck. Returns whether anything still waits, so that more ticks are needed. */
@@ -504,16 +471,15 @@ public final class Primary implements ReplicaRole {
     }
     advance();
     if (isLeading()) {
-      writes.runWaiting();
+      partitions.runWaiting();
       proposer.considerDrops();
       proposer.considerALogKeeper(nowNanos);
-      strandedCalls.onTick(nowNanos);
+      partitions.lookForStrandedCalls(nowNanos);
       if (copyWait.isNearlyOver()) {
         followers.hurryAStandIn();
       }
     }
-    reads.expire(nowNanos);
-    allowance.onTick();
+    partitions.onTick(nowNanos);
     commitWait.endIfOver();
     if (replica.state.appliedIndex() < replica.commitIndex()) {
       replica.node.disk.probe(nowNanos);
@@ -525,8 +491,8 @@ public final class Primary implements ReplicaRole {
     return replica.state.appliedIndex() < replica.commitIndex()
         || replica.config().successor() != NodeIds.NONE
         || !isSettled()
-        || !reads.isEmpty()
-        || writes.awaitsTheTime()
+        || partitions.hasWaitingReads()
+        || partitions.awaitsTheTime()
         || replica.commitIndex() < replica.log.lastIndex();
   }
 
@@ -544,7 +510,6 @@ public final class Primary implements ReplicaRole {
     replica.onResigned(grace.isOver() ? term : 0);
     followers.forEach(Follower::detach);
     followers.releaseFormers();
-    writes.abandon();
-    reads.abandon();
+    partitions.abandon();
   }
 }

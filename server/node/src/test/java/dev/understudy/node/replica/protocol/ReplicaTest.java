@@ -1,4 +1,4 @@
-package dev.understudy.node.replica;
+package dev.understudy.node.replica.protocol;
 
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -17,6 +17,7 @@ import dev.understudy.node.Timing;
 import dev.understudy.node.link.NodeClock;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.link.PeerMessage;
+import dev.understudy.node.replica.Replicas;
 import dev.understudy.node.replica.admission.HeapBudget;
 import dev.understudy.node.replica.catchup.ReadTurns;
 import dev.understudy.node.replica.membership.FailoverBacklog;
@@ -175,7 +176,7 @@ class ReplicaTest {
   }
 
   private record NotingReader(Replica replica, int number, Consumer<Integer> onTurn)
-      implements ReadTurns.Reader {
+      implements LogReader {
     @Override
     public void readBatch(int maxBytes, @Nullable SharedLogRange sharedLogRange) {
       onTurn.accept(number);
@@ -247,12 +248,13 @@ class ReplicaTest {
             Observer.NONE);
     return new Replica(
         new Replicas(
-            parts,
-            HeapBudget.of(StateSettings.DEFAULTS.calls()),
-            env.nanos(),
-            TERM,
-            List.of(),
-            partition -> {}),
+                parts,
+                HeapBudget.of(StateSettings.DEFAULTS.calls()),
+                env.nanos(),
+                TERM,
+                List.of(),
+                partition -> {})
+            .host,
         config(TERM, MEMBER, log.self()));
   }
 

@@ -1,4 +1,4 @@
-package dev.understudy.node.replica;
+package dev.understudy.node.replica.protocol;
 
 import dev.understudy.node.link.Link;
 import dev.understudy.node.link.Links;
@@ -10,9 +10,9 @@ import java.util.List;
 
 /** Takes what happens on the links to the replicas that it concerns. */
 final class PeerRouter implements Links.Listener {
-  private final Replicas node;
+  private final ReplicaHost node;
 
-  PeerRouter(Replicas node) {
+  PeerRouter(ReplicaHost node) {
     this.node = node;
   }
 

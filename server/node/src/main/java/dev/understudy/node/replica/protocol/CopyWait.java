@@ -1,7 +1,6 @@
-package dev.understudy.node.replica.catchup;
+package dev.understudy.node.replica.protocol;
 
 import dev.understudy.node.link.NodeParts;
-import dev.understudy.node.replica.Primary;
 import dev.understudy.protocol.AloneWait;
 import dev.understudy.protocol.Config;
 

@@ -1,10 +1,10 @@
-package dev.understudy.node.replica;
+package dev.understudy.node.replica.protocol;
 
 import dev.understudy.env.Address;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.NodeAddress;
-import dev.understudy.state.PartitionState;
+import dev.understudy.state.ReplicatedState;
 import dev.understudy.state.machine.Position;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,9 +16,9 @@ import java.util.Set;
  */
 public final class LogAligner {
   private final Replica replica;
-  private final Replicas node;
+  private final ReplicaHost node;
   private final PartitionLog log;
-  private final PartitionState state;
+  private final ReplicatedState state;
   private Copy copy = Copy.NONE;
 
   /** How far a full copy of the state has come. */

@@ -1,4 +1,4 @@
-package dev.understudy.node.replica;
+package dev.understudy.node.replica.protocol;
 
 import java.util.Collection;
 import org.agrona.collections.Int2ObjectHashMap;

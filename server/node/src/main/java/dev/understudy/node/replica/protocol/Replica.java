@@ -1,4 +1,4 @@
-package dev.understudy.node.replica;
+package dev.understudy.node.replica.protocol;
 
 import dev.understudy.env.Warmable;
 import dev.understudy.log.PartitionLog;
@@ -16,7 +16,7 @@ import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Standing;
 import dev.understudy.protocol.StoredConfig;
 import dev.understudy.protocol.wire.Levels;
-import dev.understudy.state.PartitionState;
+import dev.understudy.state.ReplicatedState;
 import dev.understudy.state.machine.Position;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,12 +28,12 @@ public final class Replica extends Warmable {
   static final int PARTS_FOR_AN_ACK = 5;
 
   /** The same for appending, in either role. */
-  static final int PARTS_FOR_APPENDING = 9;
+  static final int PARTS_FOR_APPENDING = 10;
 
-  public final Replicas node;
+  public final ReplicaHost node;
   public final int partition;
   public final PartitionLog log;
-  public final PartitionState state;
+  public final ReplicatedState state;
   final Applier applier;
   public final LogAligner aligner;
 
@@ -64,12 +64,12 @@ public final class Replica extends Warmable {
   private boolean member;
   private boolean complete;
 
-  public Replica(Replicas node, Config config) {
+  public Replica(ReplicaHost node, Config config) {
     this.node = node;
     this.partition = config.partition();
     this.config = config;
     log = node.parts.log().partition(partition);
-    state = node.parts.state().partition(partition);
+    state = node.stateOf(partition);
     aligner = new LogAligner(this);
     applier = new Applier(this);
     commitIndex = Math.max(log.baseIndex(), state.exists() ? state.appliedIndex() : 0);
@@ -80,7 +80,7 @@ public final class Replica extends Warmable {
     found.add(role);
     if (role instanceof Primary primary) {
       primary.followers.listParts(found);
-      found.add(primary.writes);
+      primary.partitions.listPartsForAppending(found);
     }
     log.listParts(found);
     found.add(config);
@@ -417,7 +417,7 @@ public final class Replica extends Warmable {
     log.uncacheThrough(
         primary == null ? applied : Math.min(applied, primary.followers.neededAfter()));
     if (primary != null && state.exists()) {
-      primary.writes.onApplied(applied);
+      primary.partitions.onApplied(applied);
     }
   }
 
@@ -466,7 +466,7 @@ public final class Replica extends Warmable {
     if (role instanceof Primary primary) {
       primary.serveReads();
       if (primary.stoppedPrimaryHandover.advance()) {
-        node.watch(primary);
+        primary.watch();
       }
     } else if (role instanceof Backup backup) {
       backup.acknowledge();

@@ -1,31 +1,25 @@
-package dev.understudy.node.replica;
+package dev.understudy.node.replica.protocol;
 
-import dev.understudy.env.Slots;
-import dev.understudy.protocol.Entry;
 import java.util.ArrayDeque;
-import java.util.List;
 
 /**
  * Commits, at the end of a turn, the writes that all have acknowledged in it, and logs those that
  * have run in it. It takes some dozens of partitions at a time.
  */
-final class Appends {
+public final class Appends {
   private static final int TOGETHER = 32;
 
-  /** The entries that wait for it, in a list for each partition. */
-  final Slots<List<Entry>> ran = new Slots<>();
-
-  private final Replicas node;
+  private final ReplicaHost node;
   private final ArrayDeque<Primary> toCommit = new ArrayDeque<>(0);
   private final ArrayDeque<Primary> toLog = new ArrayDeque<>(0);
   private final Runnable endTurn = this::endTurn;
   private boolean isDue;
 
-  Appends(Replicas node) {
+  Appends(ReplicaHost node) {
     this.node = node;
   }
 
-  void add(Primary primary) {
+  public void add(Primary primary) {
     toLog.add(primary);
     becomeDue();
   }
@@ -56,7 +50,7 @@ final class Appends {
       Primary[] primaries = takeSome(toLog);
       node.readAhead.warmForAppending(replicasOf(primaries), primaries.length);
       for (Primary primary : primaries) {
-        primary.writes.logRan();
+        primary.partitions.logRan();
       }
       for (Primary primary : primaries) {
         primary.followers.forEach(Follower::fillFrame);

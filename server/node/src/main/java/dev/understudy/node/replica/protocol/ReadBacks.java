@@ -1,6 +1,5 @@
-package dev.understudy.node.replica.catchup;
+package dev.understudy.node.replica.protocol;
 
-import dev.understudy.node.replica.Applier;
 import dev.understudy.protocol.Entries;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.understudy.node.replica;
+package dev.understudy.node.replica.protocol;
 
 import dev.understudy.log.PartitionLog;
 import dev.understudy.node.link.Link;
@@ -6,11 +6,8 @@ import dev.understudy.node.link.PeerMessage;
 import dev.understudy.node.link.PeerMessage.Alignment;
 import dev.understudy.node.link.PeerMessage.Fitness;
 import dev.understudy.node.link.PeerMessage.Opened;
-import dev.understudy.node.replica.Alignments.Choice;
-import dev.understudy.node.replica.catchup.BackfillSource;
-import dev.understudy.node.replica.catchup.CatchUp;
-import dev.understudy.node.replica.catchup.CatchUpPacer;
 import dev.understudy.node.replica.health.CongestionLimit;
+import dev.understudy.node.replica.protocol.Alignments.Choice;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.EntryId;
@@ -85,9 +82,9 @@ public final class Follower {
   private boolean skipsBacklog;
 
   /** Set while it is catching up. */
-  private @Nullable CatchUp catchUp;
+  private CatchUps.@Nullable Feed catchUp;
 
-  private @Nullable BackfillSource backfill;
+  private CatchUps.@Nullable GapSource backfill;
   private long progressAt;
   private long progressNanos;
 
@@ -122,7 +119,7 @@ public final class Follower {
   }
 
   /** Whether commits need its acks, and reads its lease. */
-  boolean isRequired() {
+  public boolean isRequired() {
     return role == Role.MEMBER || candidate;
   }
 
@@ -160,9 +157,9 @@ public final class Follower {
 
   /** Whether its node has other partitions to catch up on, or to join first. */
   public boolean isBusyElsewhere() {
-    CatchUpPacer catchUpPacer = replica.node.catchUpPacer;
-    return (isPatient() && (catchUpPacer.isCrowded(this) || link.isBackedUp()))
-        || !catchUpPacer.isTurnToJoin(this);
+    CatchUps catchUps = replica.node.catchUps;
+    return (isPatient() && (catchUps.isCrowded(this) || link.isBackedUp()))
+        || !catchUps.isTurnToJoin(this);
   }
 
   private boolean isPatient() {
@@ -272,7 +269,7 @@ public final class Follower {
         && (role != Role.LEARNER
             || isAwaited()
             || !primary.isServing()
-            || replica.node.catchUpPacer.tryOpen(this))) {
+            || replica.node.catchUps.tryOpen(this))) {
       stage = Stage.OPENING;
       ticket = replica.node.nextTicket();
       openedForEvidence = primary.needsEvidence();
@@ -291,8 +288,8 @@ public final class Follower {
     congestion.onDetached();
     fitness = Fitness.DAMAGED;
     commitNoticeDue = false;
-    replica.node.catchUpPacer.onOpeningEnded(this);
-    replica.node.catchUpPacer.onReturnEnded(this);
+    replica.node.catchUps.onOpeningEnded(this);
+    replica.node.catchUps.onReturnEnded(this);
     endCatchUp();
     if (backfill != null) {
       backfill.close();
@@ -302,7 +299,7 @@ public final class Follower {
 
   void onLacks(PeerMessage.Lacks question) {
     if (backfill == null) {
-      backfill = new BackfillSource(replica, link);
+      backfill = replica.node.catchUps.gapSource(replica, link);
     }
     backfill.onLacks(question);
   }
@@ -311,7 +308,7 @@ public final class Follower {
     if (stage == Stage.OPENING) {
       stage = Stage.OPENED;
       opened = answer;
-      replica.node.catchUpPacer.onOpeningEnded(this);
+      replica.node.catchUps.onOpeningEnded(this);
       noteProgress();
     }
   }
@@ -385,7 +382,7 @@ public final class Follower {
     if (how == Alignment.CONTINUE) {
       behindCommits = index < replica.commitIndex();
       if (role == Role.LEARNER) {
-        replica.node.catchUpPacer.onReturning(this);
+        replica.node.catchUps.onReturning(this);
       }
     }
     stage = Stage.CATCHING_UP;
@@ -394,9 +391,9 @@ public final class Follower {
     sentCommitIndex = -1;
     noteProgress();
     if (index < log.lastIndex() && givesWay()) {
-      catchUp = new CatchUp(this);
+      catchUp = replica.node.catchUps.feed(this);
     } else if (!sendCachedTail()) {
-      catchUp = new CatchUp(this);
+      catchUp = replica.node.catchUps.feed(this);
       catchUp.queue();
     }
   }
@@ -419,7 +416,7 @@ public final class Follower {
             || givesWay())) {
       replica.node.parts.env().reached("learner falls behind");
       stage = Stage.CATCHING_UP;
-      catchUp = new CatchUp(this);
+      catchUp = replica.node.catchUps.feed(this);
       return;
     }
     send(entries);

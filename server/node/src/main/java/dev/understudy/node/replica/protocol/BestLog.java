@@ -1,4 +1,4 @@
-package dev.understudy.node.replica;
+package dev.understudy.node.replica.protocol;
 
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;

@@ -1,4 +1,4 @@
-package dev.understudy.node.replica;
+package dev.understudy.node.replica.protocol;
 
 import java.util.ArrayDeque;
 import java.util.List;

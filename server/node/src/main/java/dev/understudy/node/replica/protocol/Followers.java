@@ -1,4 +1,4 @@
-package dev.understudy.node.replica;
+package dev.understudy.node.replica.protocol;
 
 import dev.understudy.node.link.Link;
 import dev.understudy.node.link.PeerMessage;
@@ -111,7 +111,7 @@ public final class Followers implements Iterable<Follower> {
           known.noteProgress();
         }
         if (known.role != role) {
-          primary.replica.node.catchUpPacer.onReturnEnded(known);
+          primary.replica.node.catchUps.onReturnEnded(known);
         }
         known.member = member;
         known.role = role;
@@ -205,7 +205,7 @@ public final class Followers implements Iterable<Follower> {
    * How far the members' disks let the partition grow. One that is {@link Room#FULL} will fail and
    * be dropped whatever is refused, so it holds nothing up while two others have room.
    */
-  Growth growth(Room own) {
+  public Growth growth(Room own) {
     boolean cramped = own == Room.CRAMPED;
     boolean full = own == Room.FULL;
     int roomy = own == Room.ENOUGH ? 1 : 0;
@@ -230,12 +230,12 @@ public final class Followers implements Iterable<Follower> {
   }
 
   /** See {@link Link#stillCarries}. */
-  boolean stillCarry(long sentNanos) {
+  public boolean stillCarry(long sentNanos) {
     return Arrays.stream(all)
         .anyMatch(follower -> follower.isRequired() && follower.link.stillCarries(sentNanos));
   }
 
-  boolean areRequiredWell() {
+  public boolean areRequiredWell() {
     return Arrays.stream(all)
         .allMatch(follower -> !follower.isRequired() || follower.link.isWell());
   }

@@ -1,9 +1,8 @@
-package dev.understudy.node.replica.health;
+package dev.understudy.node.replica;
 
 import dev.understudy.node.NodeStats;
-import dev.understudy.node.replica.Primary;
-import dev.understudy.node.replica.Replica;
-import dev.understudy.node.replica.Replicas;
+import dev.understudy.node.replica.protocol.Primary;
+import dev.understudy.node.replica.protocol.Replica;
 import dev.understudy.node.session.Managers;
 import dev.understudy.protocol.PartitionLoad;
 import java.util.ArrayList;
@@ -52,13 +51,13 @@ public final class Counters {
     recentlyCalled.forEach(primary -> primary.recentRequests = 0);
     recentlyCalled.clear();
     return new Managers.Vitals(
-        node.links.isDiskHung(),
-        node.links.strain(),
-        node.waiting.notServing(),
+        node.host.links.isDiskHung(),
+        node.host.links.strain(),
+        node.host.waiting.notServing(),
         writes + reads,
         busiest,
-        node.divergences.partitions(),
-        node.stoppedReplicas.report());
+        node.host.divergences.partitions(),
+        node.host.stoppedReplicas.report());
   }
 
   /** Sorting thousands would stop the loop for milliseconds. */
@@ -80,21 +79,21 @@ public final class Counters {
   /** False while its disk has stopped, it hears no peer, or it serves none of what it leads. */
   public boolean isServing() {
     NodeStats now = stats();
-    return !node.links.isDiskHung()
-        && !node.links.hearsNoPeer()
+    return !node.host.links.isDiskHung()
+        && !node.host.links.hearsNoPeer()
         && (now.primaries() == 0 || now.serving() > 0);
   }
 
   public NodeStats stats() {
     int primaries = 0;
-    for (Replica replica : node.assignments.replicas()) {
+    for (Replica replica : node.host.assignments.replicas()) {
       primaries += replica.primary() == null ? 0 : 1;
     }
     return new NodeStats(
-        node.assignments.replicas().size(),
+        node.host.assignments.replicas().size(),
         primaries,
-        primaries - node.waiting.notServing().size(),
-        node.links.size(),
+        primaries - node.host.waiting.notServing().size(),
+        node.host.links.size(),
         writes,
         reads,
         refused,

@@ -1,4 +1,4 @@
-package dev.understudy.node.replica;
+package dev.understudy.node.replica.protocol;
 
 import dev.understudy.env.Warmer;
 import dev.understudy.node.link.PeerMessage;
@@ -10,9 +10,9 @@ import java.util.List;
  */
 public final class ReadAhead {
   private final Warmer warmer = new Warmer();
-  private final Replicas node;
+  private final ReplicaHost node;
 
-  ReadAhead(Replicas node) {
+  ReadAhead(ReplicaHost node) {
     this.node = node;
   }
 
@@ -103,7 +103,7 @@ public final class ReadAhead {
     }
     for (int i = 0; i < count; i++) {
       Primary primary = replicas[i].primary();
-      sum += primary == null ? 0 : primary.writes.warmOldest();
+      sum += primary == null ? 0 : primary.partitions.warmOldest();
     }
     warmer.keep(sum);
   }

@@ -1,4 +1,4 @@
-package dev.understudy.node.replica.admission;
+package dev.understudy.node.replica.health;
 
 import dev.understudy.node.link.NodeClock;
 

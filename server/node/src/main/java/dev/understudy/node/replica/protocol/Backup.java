@@ -1,4 +1,4 @@
-package dev.understudy.node.replica;
+package dev.understudy.node.replica.protocol;
 
 import dev.understudy.env.Environment;
 import dev.understudy.log.PartitionLog;
@@ -7,7 +7,6 @@ import dev.understudy.node.link.PeerMessage;
 import dev.understudy.node.link.PeerMessage.Align;
 import dev.understudy.node.link.PeerMessage.Fitness;
 import dev.understudy.node.link.PeerMessage.Prepare;
-import dev.understudy.node.replica.catchup.Backfill;
 import dev.understudy.node.replica.divergence.GivenUpGate;
 import dev.understudy.node.replica.health.StoppedReplicas;
 import dev.understudy.protocol.Activity;
@@ -40,7 +39,7 @@ public final class Backup implements ReplicaRole {
    */
   private boolean isRoutine;
 
-  private @Nullable Backfill backfill;
+  private CatchUps.@Nullable GapFill backfill;
   private boolean fetching;
   private long wholeAtIndex;
   private long ackedIndex = -1;
@@ -149,7 +148,7 @@ public final class Backup implements ReplicaRole {
     if (needsCopy) {
       replica.aligner.ensureState();
     } else if (!replica.state.exists()) {
-      backfill = new Backfill(replica, link, ticket);
+      backfill = replica.node.catchUps.gapFill(replica, link, ticket);
       backfill.advance();
     }
     acknowledge();
