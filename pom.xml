@@ -20,6 +20,7 @@
     <module>core/service</module>
     <module>client/client</module>
     <module>client/remote</module>
+    <module>client/shaded</module>
     <module>server/log</module>
     <module>server/state</module>
     <module>server/conversion</module>
@@ -71,7 +72,7 @@
       <dependency><groupId>dev.understudy</groupId><artifactId>understudy-settings</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.understudy</groupId><artifactId>understudy-process</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.understudy</groupId><artifactId>understudy-client</artifactId><version>${project.version}</version></dependency>
-      <dependency><groupId>dev.understudy</groupId><artifactId>understudy-remote</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>dev.understudy</groupId><artifactId>understudy-remote-classes</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.understudy</groupId><artifactId>understudy-workload</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.understudy</groupId><artifactId>understudy-simulation</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.understudy</groupId><artifactId>understudy-gateway</artifactId><version>${project.version}</version></dependency>

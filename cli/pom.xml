@@ -16,7 +16,7 @@
 
   <dependencies>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-simulation</artifactId></dependency>
-    <dependency><groupId>dev.understudy</groupId><artifactId>understudy-remote</artifactId></dependency>
+    <dependency><groupId>dev.understudy</groupId><artifactId>understudy-remote-classes</artifactId></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-process</artifactId></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-gateway</artifactId></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-simple</artifactId></dependency>

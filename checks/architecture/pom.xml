@@ -17,7 +17,7 @@
   <dependencies>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-simulation</artifactId><scope>test</scope></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-inbox</artifactId><scope>test</scope></dependency>
-    <dependency><groupId>dev.understudy</groupId><artifactId>understudy-remote</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>dev.understudy</groupId><artifactId>understudy-remote-classes</artifactId><scope>test</scope></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-gateway</artifactId><scope>test</scope></dependency>
     <dependency><groupId>com.tngtech.archunit</groupId><artifactId>archunit</artifactId><scope>test</scope></dependency>
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-simple</artifactId><scope>test</scope></dependency>

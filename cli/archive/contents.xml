@@ -8,6 +8,9 @@
     <file><source>../../examples/run</source><outputDirectory>examples</outputDirectory><fileMode>0755</fileMode></file>
     <file><source>../../pom.xml</source><outputDirectory>lib</outputDirectory><destName>parent.pom</destName></file>
     <file><source>${project.build.directory}/rocksdbjni-linux.jar</source><outputDirectory>lib</outputDirectory></file>
+    <file><source>../../client/shaded/target/understudy-remote-${project.version}.jar</source><outputDirectory>client</outputDirectory></file>
+    <file><source>../../client/shaded/pom.xml</source><outputDirectory>client</outputDirectory></file>
+    <file><source>../../examples/web/run</source><outputDirectory>examples/web</outputDirectory><fileMode>0755</fileMode></file>
   </files>
   <fileSets>
     <fileSet>
@@ -22,6 +25,8 @@
         <include>examples/chat/src/main/**</include>
         <include>examples/wallet/pom.xml</include>
         <include>examples/wallet/src/**</include>
+        <include>examples/web/pom.xml</include>
+        <include>examples/web/src/**</include>
         <include>scenarios/**</include>
       </includes>
     </fileSet>

@@ -13,6 +13,8 @@
 
   <dependencies>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-cli</artifactId></dependency>
+    <!-- It must be built first, and stays out of lib/. -->
+    <dependency><groupId>dev.understudy</groupId><artifactId>understudy-remote</artifactId><version>${project.version}</version><scope>provided</scope></dependency>
   </dependencies>
 
   <build>

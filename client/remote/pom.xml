@@ -7,7 +7,7 @@
     <version>0.1.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
-  <artifactId>understudy-remote</artifactId>
+  <artifactId>understudy-remote-classes</artifactId>
   <description>Connects the typed client to a real cluster.</description>
 
   <dependencies>

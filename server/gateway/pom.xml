@@ -18,7 +18,7 @@
 
   <dependencies>
     <dependency><groupId>org.agrona</groupId><artifactId>agrona</artifactId></dependency>
-    <dependency><groupId>dev.understudy</groupId><artifactId>understudy-remote</artifactId></dependency>
+    <dependency><groupId>dev.understudy</groupId><artifactId>understudy-remote-classes</artifactId></dependency>
     <dependency><groupId>io.netty</groupId><artifactId>netty-codec-redis</artifactId></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-marks</artifactId><scope>test</scope></dependency>
   </dependencies>

@@ -7,16 +7,18 @@ import java.util.Set;
 
 /** Explains why a native library, which is unpacked from its jar at each start, did not load. */
 public final class Natives {
+  /** By itself, so that it gets the prefix of Netty's package where that is shaded. */
+  private static final String WORKDIR = "io.netty.native.workdir";
+
   private Natives() {}
 
   static void requireEpoll() {
     if (!Epoll.isAvailable()) {
-      String directory =
-          System.getProperty("io.netty.native.workdir", System.getProperty("java.io.tmpdir"));
+      String directory = System.getProperty(WORKDIR, System.getProperty("java.io.tmpdir"));
       throw new SetupException(
           describe("Netty's epoll", directory, Epoll.unavailabilityCause())
-              + " -Dio.netty.native.workdir=DIR names another. Only Linux on x86-64 or AArch64 is"
-              + " supported.");
+              + " -D%s=DIR names another. Only Linux on x86-64 or AArch64 is supported."
+                  .formatted(WORKDIR));
     }
   }
 
