@@ -37,7 +37,7 @@ public record Standby(
         .formatted(
             Math.abs(aheadMillis),
             aheadMillis < 0 ? "behind" : "ahead of",
-            aheadMillis < 0 ? "readers could skip events" : "timers would fire early");
+            aheadMillis < 0 ? "timers would fire late" : "timers would fire early");
   }
 
   public Standby plus(Standby other) {

@@ -6,12 +6,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.api.Cursor;
 import dev.understudy.api.HeapState;
 import dev.understudy.api.Key;
 import dev.understudy.api.Write;
 import dev.understudy.client.Callback;
 import dev.understudy.client.Client;
 import dev.understudy.client.Outcome;
+import dev.understudy.client.Watches;
 import dev.understudy.emulator.Machine;
 import dev.understudy.env.ClusterAddress;
 import dev.understudy.manager.Operator;
@@ -22,6 +24,8 @@ import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
 import dev.understudy.service.call.TypedMethod;
+import dev.understudy.service.events.EventPage;
+import dev.understudy.service.events.StoredEvent;
 import dev.understudy.simulation.inboxes.PartitionInbox;
 import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.Mirrored;
@@ -445,17 +449,46 @@ class StandbyClaimsTest {
   }
 
   @Test
-  void aForcedSwitchWaitsUntilTheTimeThatTheSourceHasTold() {
+  void aCursorFromTheSourceLeavesNoGapInAStandbyThatIsBehindAndOpensAtOnce() {
     try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
-      setClocks(regions, regions.standby, ofSeconds(-6));
+      setClocks(regions, regions.standby, ofSeconds(-60));
       regions.finish(regions.enlist(false));
+      Client old = regions.clientOf(regions.source);
+      call(regions, old, "add", 1, 7L, "");
+      Cursor now = eventsOfKeyOne(regions, old, null).latest();
       regions.run(ofSeconds(3));
       regions.cutRegions();
       long cutNanos = regions.world.nanos();
       regions.finish(regions.force());
+      assertTrue(regions.world.nanos() - cutNanos < 1_000_000_000L);
 
-      assertEquals(6.3e9, (double) (regions.world.nanos() - cutNanos), 0.3e9);
+      Client moved = regions.clientOf(regions.standby);
+      call(regions, moved, "add", 1, 8L, "");
+      List<StoredEvent> all = eventsOfKeyOne(regions, moved, Cursor.OLDEST).events();
+      assertEquals(
+          List.of(all.get(1).cursor()),
+          eventsOfKeyOne(regions, moved, now).events().stream().map(StoredEvent::cursor).toList());
     }
+  }
+
+  private static EventPage eventsOfKeyOne(
+      TwoRegions regions, Client client, @Nullable Cursor after) {
+    List<EventPage> pages = new ArrayList<>();
+    Watches.Reader reader =
+        new Watches.Reader() {
+          @Override
+          public void onPage(EventPage page) {
+            pages.add(page);
+          }
+
+          @Override
+          public void onFailed(String reason) {
+            throw new AssertionError(reason);
+          }
+        };
+    client.watches().read("1", after, 9, reader);
+    regions.await("the events are read", () -> !pages.isEmpty());
+    return pages.get(0);
   }
 
   @Test
@@ -536,7 +569,7 @@ class StandbyClaimsTest {
         regions.cutRegions();
         regions.run(ofSeconds(20));
         String warnings = regions.standby.status().warnings().toString();
-        assertEquals(seconds < 0, warnings.contains("skip events"), warnings);
+        assertEquals(seconds < 0, warnings.contains("fire late"), warnings);
         assertEquals(seconds > 0, warnings.contains("fire early"), warnings);
       }
     }

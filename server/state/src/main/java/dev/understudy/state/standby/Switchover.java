@@ -38,9 +38,6 @@ public final class Switchover {
   /** The source is closed only once the standby has caught up in less than this. */
   private static final long CLOSE_BEHIND_NANOS = 3_000_000_000L;
 
-  /** A forced switch waits no longer for the source's time, since nobody serves meanwhile. */
-  private static final long LONGEST_SKEW_WAIT_MILLIS = 10_000;
-
   private static final String TAKEN = "the source has handed over to another standby";
   private static final String REOPENED =
       "another command has opened a part of the source again. Run this one again.";
@@ -60,12 +57,6 @@ public final class Switchover {
 
   /** An earlier command may have forced a partition open, which then lacks deliveries. */
   private boolean wasPartlyPromoted;
-
-  /**
-   * The standby opens this much later, so that it dates no event before a time that the source has
-   * told.
-   */
-  private long sourceLeadMillis;
 
   /** The objection tells why the standby cannot read rows of a schema, or gives null. */
   public Switchover(
@@ -123,28 +114,9 @@ public final class Switchover {
 
   /**
    * Opens the standby whatever it lacks. Partitions that the operator was told would stay closed do
-   * so, since the time that was named says nothing of them. One that is behind opens that much
-   * later, so that it dates no event before a time that the source has told.
+   * so, since the time that was named says nothing of them.
    */
   public static void force(
-      StationPoll standby,
-      String successor,
-      List<Integer> leftClosed,
-      boolean pausesTimers,
-      Consumer<List<Station>> then,
-      Consumer<String> failed) {
-    standby.askStandby(
-        told -> {
-          long behindMillis = Math.min(-told.aheadMillis(), LONGEST_SKEW_WAIT_MILLIS);
-          // The figure leaves out how long the source's answer was under way.
-          long waitMillis = behindMillis > 0 ? behindMillis + Standby.MOST_SKEW_MILLIS / 2 : 0;
-          standby.env.schedule(
-              1_000_000 * waitMillis,
-              () -> forceNow(standby, successor, leftClosed, pausesTimers, then, failed));
-        });
-  }
-
-  private static void forceNow(
       StationPoll standby,
       String successor,
       List<Integer> leftClosed,
@@ -295,7 +267,6 @@ public final class Switchover {
                 own -> {
                   long behindMillis = old.leastMillis() - own.mostMillis();
                   long skewMillis = Math.max(behindMillis, own.leastMillis() - old.mostMillis());
-                  sourceLeadMillis = Math.max(0, behindMillis);
                   if (skewMillis <= Standby.MOST_SKEW_MILLIS) {
                     then.run();
                   } else {
@@ -454,7 +425,7 @@ public final class Switchover {
         after -> {
           if (after.stream().map(Station::successor).allMatch(this::isOurs)
               && attemptsIn(after).equals(attemptsIn(closed))) {
-            env.schedule(1_000_000 * sourceLeadMillis, this::open);
+            open();
           } else {
             failed.accept(REOPENED);
           }
