@@ -45,7 +45,7 @@ final class ClusterCommand {
 
   @Command(name = "down", description = "Stops the processes and keeps their data.")
   int down(@Mixin Directory directory) throws IOException {
-    try (LocalCluster cluster = LocalCluster.in(directory.path)) {
+    try (LocalCluster cluster = LocalCluster.toStop(directory.path)) {
       cluster.stopAll();
       System.err.println("Stopped. The data stays in " + cluster.root());
     }

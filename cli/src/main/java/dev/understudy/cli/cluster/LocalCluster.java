@@ -53,13 +53,21 @@ public final class LocalCluster implements AutoCloseable {
    * Tethered processes end with this JVM. The others get a session of their own, and outlive it.
    */
   public LocalCluster(Path directory, boolean tethered, Plan plan) throws IOException {
+    this(directory, tethered, plan, false);
+  }
+
+  private LocalCluster(Path directory, boolean tethered, Plan plan, boolean onlyReads)
+      throws IOException {
     DurableFiles.createDirectories(directory);
     root = directory.toRealPath();
     this.tethered = tethered;
+    Path lockFile = root.resolve("cluster.lock");
+    boolean isShared = onlyReads && Files.exists(lockFile);
     lock =
-        FileChannel.open(
-            root.resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    if (lock.tryLock() == null) {
+        isShared
+            ? FileChannel.open(lockFile)
+            : FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (lock.tryLock(0, Long.MAX_VALUE, isShared) == null) {
       lock.close();
       throw new Failure("another command is working on the cluster in " + directory);
     }
@@ -78,6 +86,12 @@ public final class LocalCluster implements AutoCloseable {
   public static LocalCluster in(Path directory) throws IOException {
     ClusterFile.read(directory);
     return new LocalCluster(directory, false, () -> ClusterFile.read(directory));
+  }
+
+  /** For {@link #stopAll}, which must work on a volume that has turned read-only. */
+  public static LocalCluster toStop(Path directory) throws IOException {
+    ClusterFile.read(directory);
+    return new LocalCluster(directory, false, () -> ClusterFile.read(directory), true);
   }
 
   public Path root() {

@@ -151,8 +151,11 @@ public final class LocalProcess {
   public static void stop(String signal, Collection<LocalProcess> processes) {
     List<LocalProcess> running = processes.stream().filter(LocalProcess::isRunning).toList();
     try {
-      for (LocalProcess process : running) {
-        Files.write(process.stopNote(), new byte[0]);
+      // A kill cannot be interrupted halfway, and must work on a volume that takes no new file.
+      if (!signal.equals("KILL")) {
+        for (LocalProcess process : running) {
+          Files.write(process.stopNote(), new byte[0]);
+        }
       }
       signal(signal, running);
       for (LocalProcess process : running) {
