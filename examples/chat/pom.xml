@@ -16,6 +16,7 @@
 
   <dependencies>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-api</artifactId></dependency>
+    <dependency><groupId>dev.understudy</groupId><artifactId>understudy-remote-classes</artifactId><scope>provided</scope></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-workload</artifactId><scope>provided</scope></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-simulation</artifactId><scope>test</scope></dependency>
   </dependencies>

@@ -62,6 +62,7 @@ public final class Main {
     commands.put("status", StatusCommand.class);
     commands.put("call", CallCommand.class);
     commands.put("watch", WatchCommand.class);
+    commands.put("consumers", ConsumersCommand.class);
     commands.put("gateway", GatewayCommand.class);
     commands.put("dashboard", DashboardCommand.class);
     commands.put("check-service", CheckServiceCommand.class);

@@ -71,7 +71,7 @@ public final class StuckCalls {
         "resuming", at -> (long) partitions.writeCommand(at, new ResumeTimers()).length);
   }
 
-  private long sumOverPartitions(String activity, PartitionSweep.Job<Long> job) {
+  long sumOverPartitions(String activity, PartitionSweep.Job<Long> job) {
     return new PartitionSweep(partitions.count)
         .run(activity, PartitionSweep.QUESTIONS_AT_ONCE, job).stream()
             .mapToLong(Long::longValue)

@@ -80,6 +80,13 @@ const HOT = {
 
 const HOT_KEY = { Key: (each) => JSON.stringify(each.key), ...HOT };
 
+const CONSUMERS = {
+  Group: (each) => each.group,
+  "Behind by (ms)": (each) => count(each.lag_millis),
+  "Set aside": (each) => count(each.failed),
+  "Expired unread": (each) => count(each.dropped),
+};
+
 function subjectOf(event) {
   if (event.subject < 0) return "";
   if (event.kind === "MANAGER_ELECTED") return `manager:${event.subject}`;
@@ -172,6 +179,7 @@ function showStatus(status, place) {
   showTable("under-replicated", "Under-replicated partitions", PARTITION, status.under_replicated_partitions, status.under_replicated);
   showTable("troubled", "Nodes in trouble", NODE, status.troubled_nodes, status.nodes - status.nodes_up);
   showTable("copies", "Copies in progress", COPY, status.copies, status.copies_running);
+  showTable("consumers", "Consumer groups", CONSUMERS, status.later_calls.groups);
   showTable("hot-keys", "Hot keys", HOT_KEY, status.hot_partitions.flatMap((each) => each.hot_keys));
   showTable("hot", "Hot partitions", HOT, status.hot_partitions);
   showTable("managers", "Managers", MANAGER(status.leader), status.managers);

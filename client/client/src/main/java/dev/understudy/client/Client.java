@@ -1,5 +1,7 @@
 package dev.understudy.client;
 
+import dev.understudy.client.groups.ClusterAccess;
+import dev.understudy.client.groups.Groups;
 import dev.understudy.env.Address;
 import dev.understudy.env.ClusterAddress;
 import dev.understudy.env.Environment;
@@ -46,6 +48,7 @@ public final class Client {
   private long nextSerial = 1;
   private byte[] schema = new byte[0];
   private final Watches watches;
+  private final Groups groups;
   private @Nullable Runnable whenReady;
 
   // These are replaced together when the cluster has handed over to a standby.
@@ -84,6 +87,7 @@ public final class Client {
     directory = first.directory;
     dispatcher = first.dispatcher;
     watches = new Watches(env, first.switchboard, routes, clock, this::readIn, this::refreshRoute);
+    groups = new Groups(env, new PresentCluster());
   }
 
   public boolean isReady() {
@@ -212,6 +216,12 @@ public final class Client {
     return watches;
   }
 
+  /** For consumer groups. */
+  public Groups groups() {
+    checkReady();
+    return groups;
+  }
+
   private void readIn(int partition, byte[] command, Callback callback) {
     long now = env.nanos();
     submit(null, false, null, partition, null, command, callback, now, now);
@@ -269,6 +279,7 @@ public final class Client {
       successor = null;
     }
     watches.close();
+    groups.close();
     directory.close();
     dispatcher.close();
     dispatcher.deferredOutcomes.deliver();
@@ -354,6 +365,25 @@ public final class Client {
       old.handOver(dispatcher);
       watches.moveTo(next.switchboard, routes);
       dispatcher.survey.start(() -> {});
+    }
+  }
+
+  private final class PresentCluster implements ClusterAccess {
+    @Override
+    public Switchboard switchboard() {
+      return switchboard;
+    }
+
+    @Override
+    public Routes routes() {
+      return routes;
+    }
+
+    @Override
+    public void call(int partition, boolean isWrite, byte[] command, Callback callback) {
+      long now = env.nanos();
+      submit(
+          isWrite ? nextId(now) : null, false, null, partition, null, command, callback, now, now);
     }
   }
 

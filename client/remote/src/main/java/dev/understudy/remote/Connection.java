@@ -5,6 +5,7 @@ import dev.understudy.client.Client;
 import dev.understudy.client.ClientSettings;
 import dev.understudy.client.Outcome;
 import dev.understudy.client.RequestId;
+import dev.understudy.client.groups.GroupAdmin;
 import dev.understudy.env.Address;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.runtime.Preloader;
@@ -19,11 +20,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -118,6 +121,26 @@ public final class Connection implements AutoCloseable {
 
   int partitions() {
     return onLoop(client::partitions);
+  }
+
+  /** Starts something with a {@link GroupAdmin}, which ends in one of the two ways. */
+  @FunctionalInterface
+  public interface GroupTask<T> {
+    void start(GroupAdmin admin, Consumer<T> then, Consumer<String> failed);
+  }
+
+  /** Waits for such a task. It throws {@link CallFailedException} if that fails. */
+  public <T> T awaitGroups(GroupTask<T> task) {
+    checkMayBlock();
+    CompletableFuture<T> result = new CompletableFuture<>();
+    Consumer<String> failed =
+        reason -> result.completeExceptionally(new CallFailedException(Outcome.REFUSED, reason));
+    startFor(result, () -> task.start(client.groups().admin, result::complete, failed));
+    try {
+      return result.join();
+    } catch (CompletionException failure) {
+      throw failure.getCause() instanceof RuntimeException cause ? cause : failure;
+    }
   }
 
   /** A stopped loop drops the task. */

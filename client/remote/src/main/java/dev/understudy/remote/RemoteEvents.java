@@ -4,6 +4,8 @@ import dev.understudy.api.Cursor;
 import dev.understudy.client.FeedCursor;
 import dev.understudy.client.Outcome;
 import dev.understudy.client.Watches;
+import dev.understudy.service.consumers.GroupCommand;
+import dev.understudy.service.consumers.GroupSettings;
 import dev.understudy.service.events.EventPage;
 import dev.understudy.service.events.EventQuery;
 import java.util.List;
@@ -77,6 +79,26 @@ public final class RemoteEvents<E> {
     watch.ended.whenComplete((nothing, failure) -> watch.cancelPage());
     watch.goOn(after);
     return watch.ended;
+  }
+
+  /**
+   * Runs a handler for the events of all keys, shared with the group's other consumers. Each event
+   * comes at least once, and only after the earlier ones of its key were handled or set aside. A
+   * group that does not exist is created first, at the oldest event that is kept.
+   *
+   * @param threads how many keys this consumer handles at once
+   * @throws CallFailedException if the cluster cannot say that the group exists
+   */
+  public GroupConsumer consume(String group, int threads, EventHandler<E> handler) {
+    GroupCommand.requireName(group);
+    if (threads < 1) {
+      throw new IllegalArgumentException("a consumer needs at least one thread");
+    }
+    cluster.<Boolean>awaitGroups(
+        (admin, created, failed) ->
+            admin.create(
+                group, GroupSettings.DEFAULTS, GroupCommand.Start.OLDEST, created, failed));
+    return cluster.onLoop(() -> new GroupConsumer(this, group, threads, handler));
   }
 
   /** The cursor behind all that any key has emitted so far. It reads in every partition. */

@@ -7,11 +7,13 @@ import dev.understudy.gateway.pipeline.Reply.Result;
 import dev.understudy.gateway.pipeline.Reply.Status;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.call.ResultParts;
+import dev.understudy.service.consumers.EventId;
 import dev.understudy.service.encoding.Strings;
 import dev.understudy.service.events.StoredEvent;
 import dev.understudy.service.schema.Shape;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +77,8 @@ final class Replies extends ResultParts {
       writeResult(result);
     } else if (reply instanceof Reply.Streams streams) {
       writeStreams(streams);
+    } else if (reply instanceof Reply.Entries entries) {
+      writeEntries(entries);
     } else if (reply instanceof Long number && !(largeLongsAsText && isLarge(number))) {
       line(':', number.toString(), out);
     } else if (reply instanceof Boolean truth) {
@@ -137,14 +141,31 @@ final class Replies extends ResultParts {
     }
     line(resp3 ? '%' : '*', Integer.toString(streams.keys().size()), out);
     for (List<StoredEvent> events : streams.keys()) {
-      if (!resp3) {
-        onList(2);
-      }
-      onValue(events.get(0).key());
-      onList(events.size());
+      beginStream(events.get(0).key(), events.size());
       for (StoredEvent event : events) {
         onValue(List.of(event.cursor(), streams.type().fieldsOf(event.value())));
       }
+    }
+  }
+
+  private void beginStream(String name, int entries) {
+    if (!resp3) {
+      onList(2);
+    }
+    onValue(name);
+    onList(entries);
+  }
+
+  /** A field of the event's own that is named {@code key} becomes {@code value.key}. */
+  private void writeEntries(Reply.Entries entries) {
+    line(resp3 ? '%' : '*', "1", out);
+    beginStream(Reply.Entries.STREAM, entries.events().size());
+    for (StoredEvent event : entries.events()) {
+      List<Object> fields = new ArrayList<>(List.of("key", event.key()));
+      for (Object next : entries.type().fieldsOf(event.value())) {
+        fields.add(fields.size() % 2 == 0 && next.equals("key") ? "value.key" : next);
+      }
+      onValue(List.of(EventId.of(event), fields));
     }
   }
 

@@ -7,6 +7,7 @@ import dev.understudy.log.SharedLog;
 import dev.understudy.node.calls.CallMeter;
 import dev.understudy.node.calls.Calls;
 import dev.understudy.node.calls.RestoreCalls;
+import dev.understudy.node.consumers.ConsumerGroups;
 import dev.understudy.node.link.NodeClock;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.link.PeerMessage.Health;
@@ -226,6 +227,9 @@ public final class Node {
     /** Null unless the service has an outbox. */
     private @Nullable PostOffice mail;
 
+    /** Null unless the service has events. */
+    private @Nullable ConsumerGroups consumers;
+
     Running(Switchboard switchboard, NodeLog log, NodeState state) {
       this.log = log;
       this.state = state;
@@ -412,6 +416,7 @@ public final class Node {
       duties = new RoleDuties(mirrors);
       if (own.hasEvents()) {
         Watchers.accept(parts, replicas, budget.watchBytes());
+        consumers = new ConsumerGroups(parts, replicas);
       }
       if (service instanceof Versions versions) {
         versions.onAdmitted();
@@ -492,7 +497,8 @@ public final class Node {
     public LaterCalls laterCalls() {
       return due == null
           ? LaterCalls.NONE
-          : due.laterCalls(mail == null ? 0 : mail.waitingMessages());
+          : due.laterCalls(mail == null ? 0 : mail.waitingMessages())
+              .with(consumers == null ? List.of() : consumers.lags());
     }
 
     private void onTick() {
@@ -510,6 +516,9 @@ public final class Node {
       }
       if (due != null) {
         due.onTick();
+      }
+      if (consumers != null) {
+        consumers.onTick();
       }
       Objects.requireNonNull(mirrors).onTick(parts.clock().turnNanos());
       Objects.requireNonNull(duties).onTick(parts.clock().turnNanos());

@@ -7,6 +7,7 @@ import dev.understudy.node.NodeStats;
 import dev.understudy.node.mail.PostOffice;
 import dev.understudy.process.web.Metrics;
 import dev.understudy.protocol.Entries;
+import dev.understudy.protocol.GroupLag;
 import dev.understudy.protocol.KeyLoad;
 import dev.understudy.protocol.LaterCalls;
 import dev.understudy.protocol.NodeIds;
@@ -114,6 +115,16 @@ public final class NodeRole implements ProcessRole, Observer {
             "node_timers_paused",
             "Partitions whose timers a restore has paused.",
             later.pausedPartitions());
+    for (GroupLag group : later.groups()) {
+      metrics
+          .labelled("loop", loop, "group", group.group())
+          .gauge(
+              "node_consumer_lag_seconds",
+              "Age of the oldest event that the group has yet to handle.",
+              group.lagMillis() / 1e3)
+          .gauge("node_consumer_failed", "Events that the group has set aside.", group.failed())
+          .gauge("node_consumer_dropped", "Events that have expired unread.", group.dropped());
+    }
   }
 
   @Override

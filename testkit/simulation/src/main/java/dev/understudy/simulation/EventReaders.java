@@ -11,6 +11,7 @@ import dev.understudy.emulator.SeededRandom;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.service.BoundService;
+import dev.understudy.service.EventType;
 import dev.understudy.service.events.EventPage;
 import dev.understudy.service.events.EventRows;
 import dev.understudy.service.events.StoredEvent;
@@ -40,6 +41,7 @@ final class EventReaders {
   private final int partitions;
   private final long seed;
   private final boolean expiresInTime;
+  final @Nullable GroupConsumers consumers;
   private final List<Place> places = new ArrayList<>();
 
   /** How far a reader has come in one partition. Only the checker's thread uses it. */
@@ -77,6 +79,11 @@ final class EventReaders {
     partitions = options.scenario.fleet().partitions();
     seed = options.seed;
     expiresInTime = isInbox;
+    consumers =
+        options.scenario.settings().flag("consumers", false)
+            ? new GroupConsumers(
+                checker.expectGroup(), EventType.of(service.description()), partitions, seed)
+            : null;
   }
 
   /** On the machine of a client that is ready. */
@@ -91,6 +98,9 @@ final class EventReaders {
     }
     if (index == 0) {
       seat.new Indexer().open();
+    }
+    if (consumers != null) {
+      consumers.join(index, machine, env, client);
     }
   }
 
@@ -112,6 +122,7 @@ final class EventReaders {
     return IntStream.range(0, expiresInTime ? partitions : 0)
         .filter(partition -> checker.keepsAnyUpTo(partition, pastMillis))
         .filter(among)
+        .filter(partition -> consumers == null || consumers.hasGotAllIn(partition))
         .mapToObj(partition -> "the events of partition " + partition + " have not expired")
         .findFirst()
         .orElse(null);

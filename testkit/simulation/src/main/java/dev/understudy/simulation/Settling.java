@@ -6,6 +6,7 @@ import dev.understudy.service.BoundService;
 import dev.understudy.settings.Tuning;
 import dev.understudy.simulation.audit.ProcessObserver;
 import dev.understudy.simulation.check.EventsInOrder;
+import dev.understudy.simulation.check.GroupDeliveries;
 import dev.understudy.simulation.check.MessageLedger;
 import dev.understudy.simulation.check.MessagesOnce;
 import dev.understudy.simulation.check.TimersOnce;
@@ -90,6 +91,9 @@ final class Settling {
     if (timers != null) {
       awaitTimers(timers);
     }
+    if (readers != null && readers.consumers != null) {
+      awaitConsumers(readers.consumers);
+    }
     if (readers != null) {
       awaitReaders(readers);
     }
@@ -114,6 +118,17 @@ final class Settling {
               partition ->
                   processObserver.verdicts.broken(
                       TimersOnce.RULE, partition, "a timer has not fired"));
+    }
+  }
+
+  /** Wherever a write could be committed, the group must get all that has been emitted. */
+  private void awaitConsumers(GroupConsumers group) {
+    world.deliverKeyed();
+    group.closeAccounts();
+    await(() -> group.objection(reachabilityTracker::canCommit) == null);
+    String objection = mustStop() ? null : group.objection(this::hasServedClients);
+    if (objection != null) {
+      processObserver.verdicts.broken(GroupDeliveries.RULE, -1, objection);
     }
   }
 

@@ -66,7 +66,7 @@ public sealed interface GroupCommand {
     AGAIN
   }
 
-  /** Where the group exists, it changes only the settings. */
+  /** Where the group exists, it changes only the settings, and its result is not empty. */
   record Create(String group, GroupSettings settings, Start start, long cluster)
       implements GroupCommand {
     @Override
@@ -80,7 +80,7 @@ public sealed interface GroupCommand {
         GroupPosition position = new GroupPosition(through, List.of());
         rows.put(new GroupRow(index, settings, position, cluster, start == Start.AGAIN ? 0 : term));
       }
-      return new byte[0];
+      return new byte[row == null ? 0 : 1];
     }
   }
 

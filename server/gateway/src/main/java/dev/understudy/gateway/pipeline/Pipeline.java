@@ -32,7 +32,8 @@ public final class Pipeline {
   private static final long KERNEL_TICK_NANOS = 10_000_000;
 
   /** Each sees every command before it, and none behind it. */
-  private static final Set<String> STREAM_READS = Set.of("XREAD", "NOW", "TIME");
+  private static final Set<String> STREAM_READS =
+      Set.of("XREAD", "NOW", "TIME", "XGROUP", "XREADGROUP", "XACK");
 
   private final Backend backend;
   private final Environment env;
@@ -43,6 +44,7 @@ public final class Pipeline {
   private final Exchanges exchanges;
   private final ConnectionCalls calls;
   private final Xreads streams;
+  private final GroupCommands groups;
   private final long openedNanos;
 
   /** What was read beyond the limit before reading stopped. */
@@ -92,6 +94,7 @@ public final class Pipeline {
     exchanges = new Exchanges(budget);
     calls = new ConnectionCalls(backend, exchanges, this);
     streams = new Xreads(backend);
+    groups = new GroupCommands(backend);
     openedNanos = env.nanos();
     lastReplyNanos = openedNanos;
   }
@@ -124,6 +127,7 @@ public final class Pipeline {
       wire.dropInput(error != null);
     }
     streams.stopBlocking();
+    groups.stopBlocking();
     proceedSoon();
   }
 
@@ -131,6 +135,7 @@ public final class Pipeline {
   public void drain() {
     streams.cancel();
     streamTurn = StreamTurn.NONE;
+    groups.close();
     if (!unstarted.isEmpty()) {
       unstarted.clear();
       budget.commands.giveBack(unstartedBytes);
@@ -353,10 +358,12 @@ public final class Pipeline {
       switch (command.keyword(0)) {
         case "TIME" -> housekeeping.askTime(env.nanos(), this::onStreamReply);
         case "NOW" -> CursorsForNow.start(backend, command, this::onStreamReply);
-        default -> streams.start(command, this::waitedNanos, this::onStreamReply);
+        case "XREAD" -> streams.start(command, this::waitedNanos, this::onStreamReply);
+        default -> groups.start(command, this::onStreamReply);
       }
       if (stage != Stage.OPEN) {
         streams.stopBlocking();
+        groups.stopBlocking();
       }
     } catch (IllegalArgumentException bad) {
       onStreamReply(Reply.Failure.usage(bad.getMessage()));

@@ -40,6 +40,11 @@ public final class Reply {
   /** What XREAD has found: for each key that has any, its events. */
   public record Streams(EventType type, List<List<StoredEvent>> keys) {}
 
+  /** What XREADGROUP has found, of any keys. */
+  public record Entries(EventType type, List<StoredEvent> events) {
+    public static final String STREAM = "feed";
+  }
+
   public static final Status OK = new Status("OK");
 
   private Reply() {}

@@ -1,11 +1,12 @@
 package dev.understudy.gateway.pipeline;
 
 import dev.understudy.api.Cursor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What {@code XREAD [COUNT n] [BLOCK ms] STREAMS KEY... CURSOR...} asks for.
+ * What {@code XREAD [COUNT n] [BLOCK ms] STREAMS KEY... CURSOR...} asks for, or an XREADGROUP.
  *
  * @param count the most events of each key
  * @param blockMillis 0 for no limit, or {@link #NO_BLOCK}
@@ -14,29 +15,29 @@ import org.jspecify.annotations.Nullable;
 record StreamQuery(long count, long blockMillis, Command command, int keys) {
   static final long NO_BLOCK = -1;
 
-  private static final String USAGE = "XREAD [COUNT n] [BLOCK ms] STREAMS KEY... CURSOR...";
+  private static final long LONGEST_BLOCK_MILLIS = TimeUnit.DAYS.toMillis(36_525);
 
   /** Throws {@link IllegalArgumentException} if the command is not valid. */
-  static StreamQuery parse(Command command) {
+  static StreamQuery parse(Command command, int firstOption, String usage) {
     long count = Long.MAX_VALUE;
     long blockMillis = NO_BLOCK;
-    int at = 1;
+    int at = firstOption;
     for (; at + 1 < command.size() && !command.isKeyword(at, "STREAMS"); at += 2) {
       if (command.isKeyword(at, "COUNT")) {
         long given = number(command.text(at + 1));
         count = given > 0 ? given : Long.MAX_VALUE;
       } else if (command.isKeyword(at, "BLOCK")) {
-        blockMillis = number(command.text(at + 1));
+        blockMillis = Math.min(number(command.text(at + 1)), LONGEST_BLOCK_MILLIS);
         if (blockMillis < 0) {
           throw new IllegalArgumentException("timeout is negative");
         }
       } else {
-        throw new IllegalArgumentException("syntax error: " + USAGE);
+        throw new IllegalArgumentException("syntax error: " + usage);
       }
     }
     int words = command.size() - at - 1;
     if (words <= 0 || words % 2 != 0) {
-      throw new IllegalArgumentException("each key needs a cursor: " + USAGE);
+      throw new IllegalArgumentException("each key needs a cursor: " + usage);
     }
     return new StreamQuery(count, blockMillis, command, words / 2);
   }

@@ -1,7 +1,6 @@
 package dev.understudy.gateway.pipeline;
 
 import dev.understudy.api.Cursor;
-import dev.understudy.client.Outcome;
 import dev.understudy.client.PageRequest;
 import dev.understudy.client.Watches;
 import dev.understudy.env.Timer;
@@ -9,7 +8,6 @@ import dev.understudy.service.EventType;
 import dev.understudy.service.events.EventPage;
 import dev.understudy.service.events.EventQuery;
 import dev.understudy.service.events.StoredEvent;
-import dev.understudy.service.schema.Schema;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -29,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * leave half of a reply to the keys that have yet to answer.
  */
 final class Xreads {
+  private static final String USAGE = "XREAD [COUNT n] [BLOCK ms] STREAMS KEY... CURSOR...";
   private static final int ENOUGH_BYTES = 4 << 20;
 
   /** So long events that are at hand wait for other keys, whose partitions may be down. */
@@ -41,7 +40,6 @@ final class Xreads {
   private static final long PROMPT_NANOS = 20_000_000;
 
   private static final long LINGER_NANOS = 5_000_000_000L;
-  private static final long LONGEST_BLOCK_MILLIS = TimeUnit.DAYS.toMillis(36_525);
 
   private final Backend backend;
   private final List<Source> sources = new ArrayList<>();
@@ -74,7 +72,7 @@ final class Xreads {
    * @param whenDone takes the reply, later
    */
   void start(Command command, LongSupplier waitedNanos, Consumer<Object> whenDone) {
-    StreamQuery query = StreamQuery.parse(command);
+    StreamQuery query = StreamQuery.parse(command, 1, USAGE);
     cameNanos = backend.env.nanos() - (query.hasNow() ? waitedNanos.getAsLong() : 0);
     knownType = backend.catalog.eventType();
     blocks = query.blockMillis() != StreamQuery.NO_BLOCK;
@@ -91,8 +89,7 @@ final class Xreads {
     }
     then = whenDone;
     if (query.blockMillis() > 0) {
-      long millis = Math.min(query.blockMillis(), LONGEST_BLOCK_MILLIS);
-      after(TimeUnit.MILLISECONDS.toNanos(millis), this::stopBlocking);
+      after(TimeUnit.MILLISECONDS.toNanos(query.blockMillis()), this::stopBlocking);
     }
   }
 
@@ -189,40 +186,12 @@ final class Xreads {
     hasJustFound = !keys.isEmpty();
     endCommand();
     after(LINGER_NANOS, this::cancel);
-    replyWhole(Objects.requireNonNull(knownType), keys, 0, caller);
-  }
-
-  /**
-   * In the middle of an upgrade, only the new version knows all of its events' fields. So this asks
-   * the primary of each key, from that position on, whose events have more than the type.
-   */
-  private void replyWhole(
-      EventType type, List<List<StoredEvent>> keys, int from, Consumer<Object> caller) {
-    for (int at = from; at < keys.size(); at++) {
-      if (!keys.get(at).stream().allMatch(event -> type.holdsAllOf(event.value()))) {
-        int next = at + 1;
-        backend.client.read(
-            keys.get(at).get(0).key(),
-            Schema.question(),
-            (outcome, own) -> {
-              EventType later = outcome == Outcome.OK ? type.orLater(Schema.decode(own)) : type;
-              keys.get(next - 1).stream()
-                  .filter(event -> !later.holdsAllOf(event.value()))
-                  .findFirst()
-                  .ifPresentOrElse(
-                      event -> caller.accept(unreadable(event)),
-                      () -> replyWhole(later, keys, next, caller));
-            });
-        return;
-      }
-    }
-    caller.accept(new Reply.Streams(type, keys));
-  }
-
-  private static Reply.Failure unreadable(StoredEvent event) {
-    return Reply.Failure.refused(
-        "the event %s of '%.60s' has parts of a version that its primary does not run"
-            .formatted(event.cursor(), event.key()));
+    WholeEventType.find(
+        backend.client,
+        Objects.requireNonNull(knownType),
+        keys.stream().flatMap(List::stream).toList(),
+        type -> caller.accept(new Reply.Streams(type, keys)),
+        caller::accept);
   }
 
   /** One key, from one cursor. */

@@ -12,7 +12,10 @@ import dev.understudy.protocol.KeyLoad;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Family;
 import dev.understudy.protocol.wire.Hello;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.Service;
+import dev.understudy.service.call.CallPeek;
+import dev.understudy.service.consumers.GroupCommand;
 import dev.understudy.service.events.EventQuery;
 import dev.understudy.service.schema.Schema;
 import java.nio.charset.StandardCharsets;
@@ -56,7 +59,7 @@ public final class Calls {
     this.gate = gate;
     hotKeys =
         new HotKeys(
-            command -> EventQuery.isIn(command) ? EventQuery.NAME : keyOf.apply(command),
+            command -> CallPeek.isAboutEvents(command) ? EventQuery.NAME : keyOf.apply(command),
             parts.env().nanos());
     floodGate = new FloodGate(parts.env(), parts.clock());
     locator = new Locator(parts.clock(), replicas);
@@ -136,10 +139,19 @@ public final class Calls {
     Write write = request instanceof CallMessage.WriteRequest sent ? sent.write() : null;
     if (command.length > Write.MAX_COMMAND_BYTES) {
       return "a request may have at most " + Write.MAX_COMMAND_BYTES + " bytes";
+    } else if (GroupCommand.isIn(command)) {
+      return objectionToGroupCommand(request, false);
     }
     return write == null && EventQuery.isIn(command)
         ? EventQuery.objection(command, request.partition(), partitions)
         : gate.objection(command, write != null && !write.onlyReads(), request.partition());
+  }
+
+  @Nullable String objectionToGroupCommand(Request request, boolean isOperator) {
+    return parts.switchboard().level() < Levels.THIRD
+        ? "consumer groups wait for feature level 3, which the cluster has not enabled"
+        : GroupCommand.objection(
+            commandOf(request), request instanceof CallMessage.WriteRequest, isOperator);
   }
 
   @Nullable String objectionToWrite(byte[] command, int partition) {

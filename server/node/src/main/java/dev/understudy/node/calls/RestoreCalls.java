@@ -9,6 +9,7 @@ import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.service.consumers.GroupCommand;
 import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.CheckStates;
 import dev.understudy.state.machine.ListFailed;
@@ -65,6 +66,9 @@ public final class RestoreCalls implements Channel.Handler<CallMessage>, Caller 
 
   private @Nullable String objectionTo(CallMessage.Request request) {
     byte[] command = Calls.commandOf(request);
+    if (GroupCommand.isIn(command) && command.length <= Write.MAX_COMMAND_BYTES) {
+      return calls.objectionToGroupCommand(request, true);
+    }
     try {
       SystemCommand asked = SystemCommand.in(command, 0, command.length);
       boolean isAllowed =

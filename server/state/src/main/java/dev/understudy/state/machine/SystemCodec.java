@@ -4,6 +4,7 @@ import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.Records;
+import dev.understudy.service.consumers.GroupCommand;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
@@ -17,6 +18,10 @@ final class SystemCodec {
           kind("RST1", RestoreStep.class),
           kind("UPG1", Upgrade.class),
           kind("EXP1", ExpireEvents.class),
+          kind(GroupCommand.LETTERS, ManageGroup.class, ManageGroup.CODEC),
+          kind("POS1", SavePosition.class),
+          kind("OWD1", ReadOwed.class),
+          kind("GRS1", ListGroups.class),
           kind("DUE1", ListDue.class),
           kind("LOA1", TryLoad.class),
           kind("CHK1", CheckStates.class),

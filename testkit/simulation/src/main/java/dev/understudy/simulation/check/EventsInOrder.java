@@ -31,6 +31,7 @@ public final class EventsInOrder {
   private final BiFunction<Entry, List<StoredEvent>, @Nullable String> objectionToEmitted;
   private final TrueTime time;
   private final Verdicts verdicts;
+  private @Nullable GroupDeliveries group;
 
   /** An event, and what came before it in its key and in its partition. */
   private static final class Committed {
@@ -95,13 +96,25 @@ public final class EventsInOrder {
     this.verdicts = verdicts;
   }
 
+  /** To be called before anything is applied, if a consumer group will read them. */
+  public GroupDeliveries expectGroup() {
+    group = new GroupDeliveries(partitions.size(), verdicts);
+    return group;
+  }
+
   void onRecovered(int partition) {
+    if (group != null) {
+      group.onRecovered(partition);
+    }
     partitions.get(partition).isAboutToFork = true;
   }
 
   void onForked(int partition, long index) {
     Followed followed = partitions.get(partition);
     followed.isAboutToFork = false;
+    if (group != null) {
+      group.onForked(partition, index);
+    }
     for (Committed each : followed.of(null)) {
       if (each.index >= index) {
         followed.givenUp.add(each.event.cursor());
@@ -131,6 +144,9 @@ public final class EventsInOrder {
     read(entry, followed, emitted::add, removed::add);
     emitted.forEach(event -> add(partition, entry, event));
     removed.forEach(cursor -> expire(partition, entry, cursor, nanos));
+    if (group != null) {
+      group.onFirstApplied(partition, entry, emitted, removed);
+    }
     String objection = objectionToEmitted.apply(entry, emitted);
     if (objection != null) {
       verdicts.broken(RULE, partition, "entry " + entry.index() + " " + objection);

@@ -25,6 +25,9 @@ final class ScenarioDraw {
   /** Several times what the busiest seeds take. A storm would otherwise exhaust the memory. */
   private static final long MOST_EVENTS = 2_000_000;
 
+  /** Tests and planted bugs rely on what these stand for. */
+  private static final long LAST_SEED_WITHOUT_CONSUMERS = 1000;
+
   /** Tests and planted bugs rely on what the seeds up to here draw, so new draws begin after it. */
   private static final long LAST_GUARDED_SEED = 10_000;
 
@@ -127,6 +130,11 @@ final class ScenarioDraw {
       }
       if (draw.hasSmallInboxes() && new Dice(SeededRandom.mix(seed, 180)).oneIn(disaster ? 2 : 6)) {
         draw.scenario = withAllFeatures(draw.scenario);
+      }
+      if (seed > LAST_SEED_WITHOUT_CONSUMERS
+          && draw.scenario.settings().flag("inbox_events", false)
+          && new Dice(SeededRandom.mix(seed, 250)).oneIn(2)) {
+        draw.set("settings.consumers", true);
       }
     }
     if (base == null) {

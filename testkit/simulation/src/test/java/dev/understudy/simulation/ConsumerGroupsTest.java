@@ -1,0 +1,274 @@
+package dev.understudy.simulation;
+
+import static dev.understudy.simulation.TestConsumer.GROUP;
+import static java.time.Duration.ofMillis;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.api.Cursor;
+import dev.understudy.client.Client;
+import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.GroupLag;
+import dev.understudy.service.BoundService;
+import dev.understudy.service.Services;
+import dev.understudy.service.consumers.ConsumerMessage.Kind;
+import dev.understudy.service.consumers.GroupCommand;
+import dev.understudy.service.consumers.GroupCommand.Start;
+import dev.understudy.service.consumers.GroupSettings;
+import dev.understudy.service.consumers.SetAsideEvent;
+import dev.understudy.simulation.TestConsumer.Got;
+import dev.understudy.state.machine.ManageGroup;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a consumer group gets, and what it costs when its consumers fail or leave. */
+class ConsumerGroupsTest {
+  private BoundService service;
+  private HeapRig rig;
+  private Client admin;
+
+  private void begin(Class<?> kind, int partitions, GroupSettings settings) {
+    service = Services.bind(kind);
+    rig = new HeapRig(service, service, partitions, 3);
+    admin = rig.connect(newMachine().start());
+    assertTrue(create(settings, Start.OLDEST));
+  }
+
+  @AfterEach
+  void close() {
+    rig.close();
+  }
+
+  private boolean create(GroupSettings settings, Start start) {
+    CompletableFuture<Object> isNew = new CompletableFuture<>();
+    admin.groups().admin.create(GROUP, settings, start, isNew::complete, isNew::complete);
+    return (Boolean) rig.await(isNew);
+  }
+
+  private void destroy() {
+    CompletableFuture<Object> existed = new CompletableFuture<>();
+    admin.groups().admin.destroy(GROUP, existed::complete, existed::complete);
+    assertEquals(true, rig.await(existed));
+  }
+
+  private Machine newMachine() {
+    return rig.world.add("consumer" + rig.world.machines().size());
+  }
+
+  private TestConsumer consume(Machine machine, Kind kind) {
+    return new TestConsumer(rig.connect(machine.start()), kind, service.description());
+  }
+
+  private void tellEach(int keys, String text) {
+    IntStream.range(0, keys)
+        .mapToObj(key -> rig.send("tell", "k" + key, text, 1))
+        .toList()
+        .forEach(rig::await);
+  }
+
+  private GroupLag standing() {
+    rig.run(6);
+    return rig.status().laterCalls().groups().get(0);
+  }
+
+  private List<SetAsideEvent> setAside() {
+    ManageGroup list = new ManageGroup(new GroupCommand.ListSetAside(GROUP, null));
+    return SetAsideEvent.LIST.fromBytes(rig.operate(0, list, false));
+  }
+
+  private void resolve(SetAsideEvent which, boolean retries) {
+    var named = new GroupCommand.Named(which.event().key(), which.event().cursor());
+    rig.operate(0, new ManageGroup(new GroupCommand.Resolve(GROUP, List.of(named), retries)), true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {Herald.InAStore.class, Herald.ByKey.class, Herald.OnTheHeap.class})
+  void consumersShareTheEventsAndAFailoverRepeatsNoneThatWasSaved(Class<?> kind) {
+    begin(kind, 6, GroupSettings.DEFAULTS);
+    tellEach(300, "early");
+    TestConsumer one = consume(newMachine(), Kind.HANDLER);
+    TestConsumer other = consume(newMachine(), Kind.POLLER);
+    rig.run(1);
+    tellEach(300, "middle");
+    rig.run(1);
+    rig.nodes.get(rig.primary()).kill();
+    tellEach(300, "late");
+    rig.run(1);
+
+    assertFalse(one.got.isEmpty() || other.got.isEmpty());
+    List<String> ids = Stream.concat(one.got.stream(), other.got.stream()).map(Got::id).toList();
+    assertEquals(900, ids.size());
+    assertEquals(900, ids.stream().distinct().count());
+    assertEquals(new GroupLag(GROUP, 0, 0, 0, 0), standing());
+  }
+
+  @ParameterizedTest
+  @EnumSource(Kind.class)
+  void whatASilentConsumerHeldGoesToAnotherUnderTheSameIds(Kind kind) {
+    begin(Herald.Lasting.class, 3, GroupSettings.DEFAULTS);
+    Machine machine = newMachine();
+    tellEach(20, "first");
+    List<String> held = new ArrayList<>();
+    TestConsumer.takeOnce(
+        rig.connect(machine.start()).groups().read(GROUP, kind),
+        events -> events.forEach(each -> held.add(each.id.toString())));
+    rig.run(1);
+    assertEquals(20, held.size());
+    tellEach(20, "second");
+    rig.world.cut(List.of(machine), rig.nodes);
+    TestConsumer heir = consume(newMachine(), kind);
+    rig.run(17);
+
+    for (int key = 0; key < 20; key++) {
+      assertEquals(List.of("first", "second"), heir.valuesOf("k" + key));
+    }
+    assertTrue(heir.got.stream().map(Got::id).toList().containsAll(held));
+  }
+
+  @ParameterizedTest
+  @EnumSource(Kind.class)
+  void aFailingEventHoldsUpNoOtherKeyAndIsSetAside(Kind kind) {
+    begin(Herald.Lasting.class, 1, GroupSettings.DEFAULTS);
+    TestConsumer consumer = consume(newMachine(), kind);
+    consumer.fails = event -> event.value().equals("bad");
+    rig.call("tell", "ann", "bad", 1);
+    // Far more than a node buffers for a group.
+    for (int i = 0; i < 30; i++) {
+      rig.call("tell", "ann", "x".repeat(1000), 300);
+    }
+    rig.run(2);
+    tellEach(10, "fine");
+    rig.world.runFor(ofMillis(100));
+    assertEquals(List.of("fine"), consumer.valuesOf("k9"));
+    assertTrue(standing().lagMillis() > 2000);
+
+    rig.run(45);
+    assertEquals(new GroupLag(GROUP, 0, 1, 0, 0), standing());
+    assertEquals(9011, consumer.got.stream().distinct().count());
+    assertEquals(9010, consumer.got.stream().filter(consumer.fails.negate()).count());
+    assertTrue(rig.alarms.toString().contains("has set aside an event"));
+    assertTrue(rig.status().warnings().toString().contains("consumers failed pushes"));
+  }
+
+  @Test
+  void anOperatorRetriesOrDiscardsWhatOutlastsItsTimeAndAFailover() {
+    begin(Herald.Forgetful.class, 1, new GroupSettings(2000, 0, 60_000));
+    TestConsumer consumer = consume(newMachine(), Kind.HANDLER);
+    consumer.fails = event -> true;
+    Stream.of("one", "two", "three").forEach(text -> rig.call("tell", "ann", text, 1));
+    rig.run(15);
+    rig.restart(rig.primary(), service);
+    List<Got> failed = consumer.got.stream().distinct().toList();
+    List<SetAsideEvent> kept = setAside();
+    assertEquals(
+        List.of("it fails at one", "it fails at two", "it fails at three"),
+        kept.stream().map(SetAsideEvent::failure).toList());
+
+    resolve(kept.get(2), true);
+    rig.run(3);
+    assertFalse(setAside().get(2).isRetried(), "it has failed again");
+    consumer.got.clear();
+    consumer.fails = event -> false;
+    resolve(kept.get(1), false);
+    resolve(kept.get(0), true);
+    resolve(kept.get(2), true);
+    assertEquals(new GroupLag(GROUP, 0, 0, 0, 0), standing());
+    assertEquals(List.of(failed.get(0), failed.get(2)), consumer.got);
+  }
+
+  @Test
+  void anEventThatEndsItsConsumersTakesNoOtherWithIt() {
+    begin(Herald.Lasting.class, 1, new GroupSettings(2000, 0, 0));
+    tellEach(5, "fine");
+    rig.call("tell", "ann", "bad", 1);
+    tellEach(5, "fine too");
+    List<Object> handled = new ArrayList<>();
+    for (int life = 0; life < 30; life++) {
+      var reader = admin.groups().read(GROUP, Kind.POLLER);
+      TestConsumer.takeOnce(
+          reader,
+          events -> {
+            if (events.stream().noneMatch(each -> each.event.key().equals("ann"))) {
+              events.forEach(each -> handled.add(each.id));
+              reader.acknowledge(events, () -> {});
+            }
+          });
+      rig.world.runFor(ofMillis(600));
+      reader.close();
+    }
+    assertEquals(10, handled.size());
+    assertEquals(List.of("ann"), setAside().stream().map(each -> each.event().key()).toList());
+  }
+
+  @Test
+  void eventsWaitForAnAbsentGroupOnlySoLongAndItIsToldOfTheRest() {
+    begin(Herald.Forgetful.class, 2, new GroupSettings(2000, 0, 40_000));
+    tellEach(8, "too old");
+    rig.run(30);
+    tellEach(8, "held");
+    rig.run(20);
+    GroupLag abandoned = standing();
+    assertEquals(List.of(8L, 8L), List.of(abandoned.dropped(), abandoned.untold()));
+    assertTrue(rig.status().warnings().toString().contains("8 events have expired"));
+    assertTrue(rig.alarms.toString().contains("has missed events"));
+
+    TestConsumer late = consume(newMachine(), Kind.HANDLER);
+    assertEquals(new GroupLag(GROUP, 0, 0, 8, 0), standing());
+    assertEquals(8, late.losses.stream().mapToLong(each -> each.expired()).sum());
+    assertEquals(List.of("held"), late.got.stream().map(Got::value).distinct().toList());
+    assertEquals(8, late.got.size());
+    rig.run(11);
+    Follower reader = new Follower(admin, "k0", Cursor.OLDEST);
+    rig.run(1);
+    assertEquals(List.of(), reader.values);
+  }
+
+  @Test
+  void aDestroyedGroupEndsItsConsumersAndLeavesNothingToTheNext() {
+    begin(Herald.Lasting.class, 1, new GroupSettings(2000, 0, 0));
+    TestConsumer consumer = consume(newMachine(), Kind.HANDLER);
+    consumer.fails = event -> true;
+    rig.call("tell", "ann", "old", 1);
+    assertEquals(1, standing().failed());
+    assertFalse(create(GroupSettings.DEFAULTS, Start.NOW));
+    destroy();
+    rig.run(6);
+    assertEquals("there is no consumer group 'pushes'", consumer.ending);
+    assertEquals(List.of(), rig.status().laterCalls().groups());
+
+    assertTrue(create(GroupSettings.DEFAULTS, Start.NOW));
+    TestConsumer next = consume(newMachine(), Kind.HANDLER);
+    rig.call("tell", "ann", "new", 1);
+    assertEquals(new GroupLag(GROUP, 0, 0, 0, 0), standing());
+    assertEquals(List.of("new"), next.valuesOf("ann"));
+  }
+
+  @Test
+  void idlePartitionsCostAConsumerNoMessages() {
+    begin(Herald.Lasting.class, 600, GroupSettings.DEFAULTS);
+    Machine machine = newMachine();
+    TestConsumer consumer = consume(machine, Kind.HANDLER);
+    tellEach(2000, "hello");
+    rig.run(5);
+    assertEquals(2000, consumer.got.size());
+    long before = rig.world.events();
+    rig.run(10);
+    long with = rig.world.events() - before;
+    machine.kill();
+    destroy();
+    rig.run(5);
+    before = rig.world.events();
+    rig.run(10);
+    long without = rig.world.events() - before;
+    assertTrue(with - without < 600, with + " events, and " + without + " without the group");
+  }
+}
