@@ -1,12 +1,16 @@
-# Explored failures of 3f522fce that are not fixed (open)
+# Explored failures of 3f522fce (three are open)
 
-**Found by** exploration. Those that the checkers put down to slow hardware are left out. No fix was tried, and none has a test of its own.
+**Found by** exploration. Those that the checkers put down to slow hardware are left out.
 
-| Seed | How it showed | What its trace shows |
-|---|---|---|
-| 10600011292 | No commit for 15 s. | Two of four nodes fail, and copies fill the other two disks, of 30 MB each, to the last byte. Both logs stop, and nodes that join cannot help. |
-| 10600001397 | A message has not arrived 30 s after the load. | A burst of 8,000 calls a second, at 2 ms each, has left a backlog. Some 1,400 messages a second are still being delivered when the run ends. |
-| 10600003496, 10600011596, 10600013798 | An overload settles after 10.7 to 12.1 s, where 10 s are expected. | Not traced. |
-| 10300008363, 10400002272 | A write waits 15 s or 19 s. | Writes of up to 1 or 2 MB cross links that lose 2% of their packets. That fits the known limit of [lossy links](../slow-hardware.md#lost-packets), but the sums were not done. |
-| 10600006986 | A false alarm says that no copy has the state. | The only whole member is behind a link that loses 40% of its packets, and has just yielded without missing anyone. That looks like the yield for no reason that only the emulator injects. |
-| 10600012629 | An alarm says that most clocks have jumped. | Only that node's clock was off, by 1.1 s of drift, while its peers restarted. |
+None loses a write or gives a wrong answer. A run ends at its first violation, so those that broke P4 or raised an alarm were run again on 3f522fce with both rules muted. Every other checker and the history then passed.
+
+| Seed | How it showed | Cause | Now |
+|---|---|---|---|
+| 10600011292 | No commit for 15 s, and none later. | Two of four nodes fail. Many copies start at once onto the other two, which are nearly full, and take their reserves of 10 MB within a second. Both logs stop, and nodes that join cannot help. 954 keys stay unreadable. With the disks enlarged, on a later build, every key was read back right. | Open, in 2 of 25 timings |
+| 10600003496, 10600011596, 10600013798 | An overload settles after 10.7 to 12.1 s, where 10 s are expected. | Not traced. Each has a failure during the overload, and calls that set timers and send messages. | Open, in 3 of 4 timings of the second |
+| 10600006986 | A false alarm says that no copy has the state. | The only whole member is behind a link that loses 40% of its packets, and has just yielded without missing anyone. That looks like the yield for no reason that only the emulator injects. | Open, in 1 of 5 timings |
+| 10600012629 | An alarm says that most clocks have jumped. | Only that node's clock was off. When its peers fell silent, half of no voters counted as most, and `accept-clocks` would have taken its wrong time. | Fixed: the last vote stands. `ClusterTimeTest.anOutvotedClockDoesNotPassForMostWhenItsPeersFallSilent` |
+| 10600001397 | A message has not arrived 30 s after the load. | A burst of 8,000 calls a second, at 2 ms each, has left a backlog. With 90 s of load in place of 26, every message arrives once. | The known limit of an overload |
+| 10300008363, 10400002272 | A write waits 15 s or 19 s. | 750 or 375 KB/s are written to links with 80 ms and 4% loss, which [carry](../slow-hardware.md#lost-packets) 110 to 550 KB/s. | The known limit of lossy links |
+
+Two later seeds meet that last limit too. 181638148079 has the same links and 750 KB/s, and a read waits 15.6 s behind the writes. 181638149378 writes 375 KB/s to links that lose a fifth of their packets, and so carry under 50 KB/s.

@@ -32,6 +32,32 @@ class OpenSeedsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "copies that start together take the whole reserve",
+      with = "no primary has committed")
+  void copiesLeaveTheLogsOfNearlyFullNodesRoom() {
+    // One timing in twelve shows it, so the search goes on until one does.
+    assertNeverShows("P4", 10_600_011_292L, 100);
+  }
+
+  @Test
+  @ExpectedToFail(value = "it takes 11 to 12 s", with = "settled_s is 1[0-4][.,]")
+  void anOverloadBesideAPowerLossSettlesWithinTenSeconds() {
+    assertNeverShows("settled_s", 10_600_011_596L, 10);
+  }
+
+  @Test
+  @ExpectedToFail(value = "a yield passes for a lack of the state", with = "no copy in reach")
+  void aWholeMemberBehindALossyLinkRaisesNoAlarm() {
+    assertNeverShows("no copy in reach", 10_600_006_986L, 40);
+  }
+
+  @Test
+  void oneDriftingClockRaisesNoAlarmAmidPowerLosses() {
+    assertHold(10_600_012_629L);
+  }
+
+  @Test
   void statusNamesEveryWaitForAnOperator() {
     assertNeverShows("it needs an operator", 10_400_003_476L, 20);
   }

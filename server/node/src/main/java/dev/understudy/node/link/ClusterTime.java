@@ -53,7 +53,9 @@ public final class ClusterTime {
   /** The offset that was agreed before this process started, or 0. */
   private final long recalledMicros;
 
+  /** As the peers last voted. A jump that none has voted on counts as everyone's. */
   private boolean areMostCorrected;
+
   private boolean isAlone = true;
   private volatile long undisputedMicros;
 
@@ -72,6 +74,7 @@ public final class ClusterTime {
     long stepMicros = isStillTrue ? 0 : next.leastMicros() - wallMicros;
     if (Math.abs(stepMicros) > STEP_MICROS + (nowNanos - readNanos) / 1000 / DRIFT_DIVISOR) {
       setError(1000 * errorMillis + next.mostMicros() - wallMicros);
+      areMostCorrected = true;
     }
     wall = next;
     wallMicros += stepMicros;
@@ -88,8 +91,10 @@ public final class ClusterTime {
     hasHeardAPeer |= !heard.isEmpty();
     List<ClockReading> agreed = heard.stream().filter(ClockReading::isAgreed).toList();
     List<ClockReading> voters = agreed.isEmpty() ? heard : agreed;
-    areMostCorrected =
-        2 * voters.stream().filter(ClockReading::isCorrected).count() >= voters.size();
+    if (!voters.isEmpty()) {
+      areMostCorrected =
+          2 * voters.stream().filter(ClockReading::isCorrected).count() >= voters.size();
+    }
     isAlone = (isAgreed ? agreed : heard).isEmpty();
     if (isAgreed) {
       keepUpWith(agreed);

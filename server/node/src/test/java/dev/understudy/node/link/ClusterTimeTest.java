@@ -1,10 +1,12 @@
 package dev.understudy.node.link;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -72,6 +74,25 @@ class ClusterTimeTest {
 
           assertOnTime(started);
         });
+  }
+
+  @Test
+  void anOutvotedClockDoesNotPassForMostWhenItsPeersFallSilent() {
+    Node wrong = new Node(0);
+    Node[] peers = {new Node(0), new Node(0)};
+    peers[0].hear(peers[1]);
+    peers[1].hear(peers[0]);
+    wrong.hear(peers);
+    wrong.jump(-5_000_000);
+    wrong.hear(peers);
+
+    wrong.hear();
+    assertEquals(0, wrong.time.jumpedMillis());
+
+    // Nobody contradicts a later jump.
+    wrong.jump(-5_000_000);
+    wrong.hear();
+    assertEquals(-10_000, wrong.time.jumpedMillis(), MOST_LATE_MILLIS);
   }
 
   /** Begins the story, and ends its pause, in each part of a millisecond. */
