@@ -22,6 +22,7 @@ import dev.understudy.runtime.Halt;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;
+import dev.understudy.service.IgnoredNullMarks;
 import dev.understudy.service.schema.UpgradeRules;
 import java.io.IOException;
 import java.time.Duration;
@@ -83,11 +84,12 @@ public final class Operations implements AutoCloseable {
     }
   }
 
-  /** Fails, with the reason, if the managers would refuse a node that hosts this service. */
+  /** Fails, with the reason, if a node that hosts this service would be refused. */
   public void requireAdmissible(ServiceOptions service) throws IOException {
     // Only the node knows its logged_by, and while that matters no node is running.
     byte[] schema = UpgradeRules.vouchedFor(service.schema());
     String objection = ask(new CheckService(schema), ServiceChecked.class).objection();
+    objection = objection != null ? objection : IgnoredNullMarks.complaintAbout(service.bind());
     if (objection != null) {
       throw new Failure("the cluster would refuse a node with this service: " + objection);
     }

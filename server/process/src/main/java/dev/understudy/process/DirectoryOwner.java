@@ -32,6 +32,10 @@ final class DirectoryOwner {
     DurableFiles.replace(file, (identity + "\n").getBytes(StandardCharsets.UTF_8));
   }
 
+  static boolean isClaimed(Path directory) throws IOException {
+    return !read(directory).isEmpty();
+  }
+
   static boolean saysMemory(Path directory) throws IOException {
     return read(directory).endsWith("--store " + StoreKind.MEMORY);
   }

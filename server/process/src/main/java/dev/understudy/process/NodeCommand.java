@@ -15,6 +15,7 @@ import dev.understudy.protocol.Rack;
 import dev.understudy.runtime.Preloader;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.service.BoundService;
+import dev.understudy.service.IgnoredNullMarks;
 import dev.understudy.service.Service;
 import dev.understudy.service.Versions;
 import dev.understudy.settings.Tuning;
@@ -78,6 +79,7 @@ public final class NodeCommand implements Callable<Integer> {
     Ranges.require("--loops", loops, 1, NodeIds.MAX_LOOPS);
     Ranges.require("--sharers", sharers, 1, Integer.MAX_VALUE);
     BoundService bound = service.bindCopyIn(server.directory());
+    refuseIgnoredMarks(bound);
     Settings settings = server.settings();
     // Earlier releases kept a heap service in memory whatever --store said.
     boolean onDisk =
@@ -126,6 +128,16 @@ public final class NodeCommand implements Callable<Integer> {
             IntStream.range(0, loops).mapToObj(loop -> "loop-" + loop).toList(),
             RuntimeOptions.DEFAULT_MAX_CONNECTIONS,
             loop -> Program.of(options.get(loop), hosted, onDisk ? workers : 0, description));
+  }
+
+  /** A node that has data only warns, since that must always open. */
+  private void refuseIgnoredMarks(BoundService bound) throws IOException {
+    String complaint = IgnoredNullMarks.complaintAbout(bound);
+    if (complaint != null && !DirectoryOwner.isClaimed(server.directory())) {
+      throw new IllegalArgumentException(complaint);
+    } else if (complaint != null) {
+      System.err.println("WARNING: a node with an empty disk would not start. " + complaint);
+    }
   }
 
   /** Half of the cores are for the loop, the kernel and merges, but two cores gain from two. */

@@ -5,6 +5,7 @@ import dev.understudy.service.call.Invoker;
 import dev.understudy.service.schema.Field;
 import dev.understudy.service.schema.Shape;
 import dev.understudy.service.schema.Shape.Kind;
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.ParameterizedType;
@@ -112,10 +113,13 @@ public final class JavaTypes {
               + " contains itself or is nested too deeply. Use a flat list");
     }
     JavaType bare = withoutNull(type, depth + 1);
-    boolean nullable =
-        Arrays.stream(type.getAnnotations())
-            .anyMatch(mark -> mark.annotationType().getSimpleName().equals("Nullable"));
-    return nullable && !bare.shape().isOptional() ? nullable(bare) : bare;
+    return isMarkedNullable(type) && !bare.shape().isOptional() ? nullable(bare) : bare;
+  }
+
+  /** The mark may be of any package. */
+  public static boolean isMarkedNullable(AnnotatedElement element) {
+    return Arrays.stream(element.getAnnotations())
+        .anyMatch(mark -> mark.annotationType().getSimpleName().equals("Nullable"));
   }
 
   private JavaType withoutNull(AnnotatedType annotated, int depth) {
