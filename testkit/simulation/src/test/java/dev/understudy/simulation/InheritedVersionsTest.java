@@ -52,24 +52,18 @@ class InheritedVersionsTest {
 
   @Test
   void aLossyLoadIsRefusedAfterARestore() {
-    assertLossIsRefusedAfterInheriting(
-        new CodeHistory(List.of(1L, 2L), List.of(), List.of(), null, List.of()));
+    assertLossIsRefusedAfterInheriting(naming(1L, 2L));
   }
 
   @Test
-  void soItIsIfAManagerOfAnEarlierReleaseLedDuringTheBackup() {
-    assertLossIsRefusedAfterInheriting(ofAnEarlierRelease(1L, 2L));
-  }
-
-  @Test
-  void soItIsIfAnArchiveSawTheVersionArriveUnderSuchAManager() {
+  void soItIsIfAnArchiveSawTheVersionArrive() {
     Schema own = Schema.decode(new NamedService(LOSSY, 2).schema());
-    byte[] before = withLineage(own, ofAnEarlierRelease(1L)).encode();
-    byte[] after = withLineage(own, ofAnEarlierRelease(1L, 2L)).encode();
+    byte[] before = withLineage(own, naming(1L)).encode();
+    byte[] after = withLineage(own, naming(1L, 2L)).encode();
     assertLossIsRefusedAfterInheriting(Schema.decode(UpgradeRules.newer(before, after)).lineage());
   }
 
-  private static CodeHistory ofAnEarlierRelease(Long... versions) {
+  private static CodeHistory naming(Long... versions) {
     return new CodeHistory(List.of(versions), List.of(), List.of(), null, List.of());
   }
 }
