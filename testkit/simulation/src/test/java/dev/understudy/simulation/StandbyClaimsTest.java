@@ -451,7 +451,7 @@ class StandbyClaimsTest {
   @Test
   void aCursorFromTheSourceLeavesNoGapInAStandbyThatIsBehindAndOpensAtOnce() {
     try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
-      setClocks(regions, regions.standby, ofSeconds(-60));
+      setClocks(regions, regions.standby, Duration.ofMinutes(-1));
       regions.finish(regions.enlist(false));
       Client old = regions.clientOf(regions.source);
       call(regions, old, "add", 1, 7L, "");
