@@ -6,7 +6,7 @@ package dev.understudy.api;
  *
  * <p>Use it only inside a service method. Only a write method may change it.
  */
-public interface Store {
+public interface Store extends Eraser {
   /** The rows of one group, valid until the method returns. An unused group has no rows. */
   Rows rows(String group);
 
@@ -16,5 +16,11 @@ public interface Store {
    */
   default Rows own(String table) {
     throw new UnsupportedOperationException("this store keeps no tables for keys");
+  }
+
+  /** A store that a test supplies need not be able to. */
+  @Override
+  default void eraseKey() {
+    throw new UnsupportedOperationException("this store cannot erase keys");
   }
 }

@@ -255,13 +255,17 @@ final class BackupCommands {
       name = "export",
       description = "Writes every row as a line of JSON, with its key and value in Base64.")
   static final class Export extends Transfer {
+    @Option(names = "--key", paramLabel = "K", description = "Only what this key owns.")
+    private @Nullable String key;
+
     @Override
     public Integer call() throws IOException {
       // System.out would hide a full disk or a closed pipe.
       OutputStream out =
           new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16);
       try (Partitions partitions = connect()) {
-        long rows = new Exporter(partitions, out).export(scratch(), copiesAtOnce(partitions));
+        Exporter exporter = new Exporter(partitions, out);
+        long rows = key != null ? exporter.exportKey(key) : exporter.export(scratch(), copiesAtOnce(partitions));
         System.err.printf("Exported %,d rows.%n", rows);
         return 0;
       }

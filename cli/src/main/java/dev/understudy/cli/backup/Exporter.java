@@ -67,6 +67,18 @@ public final class Exporter {
     return rows;
   }
 
+  /** Writes only what one key owns, which its primary finds without a copy. */
+  public long exportKey(String spelling) throws IOException {
+    String key = partitions.schema.keySpelled(spelling);
+    OwnedRows owned = new OwnedRows(partitions);
+    int partition = owned.homeOf(key);
+    owned.read(
+        key,
+        row -> linesOf(partition, row.group(), row.key(), row.value()).forEach(this::printLine));
+    out.flush();
+    return rows;
+  }
+
   private void requireHeld(int partition, Position position) {
     if (!partitions.trace(partition, position).holds()) {
       throw new Failure(
@@ -121,7 +133,7 @@ public final class Exporter {
         Object state = decode(shape, KeyMachine.stateIn(value));
         yield List.of(new KeyLine(partition, ownerOf(group).key(), state));
       }
-      case DUE, BACKLOGS, RECEIVED, SETBACKS, CONSUMERS -> List.of();
+      case DUE, BACKLOGS, RECEIVED, SETBACKS, CONSUMERS, ERASED -> List.of();
       case FEED, JOBS, MIRRORED, MIRRORED_OUTBOX, MIRRORED_SETTLED -> List.of();
       case EVENTS -> {
         if (!EventRows.isEvent(key)) {

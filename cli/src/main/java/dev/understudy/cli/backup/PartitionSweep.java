@@ -18,6 +18,7 @@ final class PartitionSweep {
   static final int QUESTIONS_AT_ONCE = 16;
 
   private final int partitions;
+  private final String unit;
   private final ProgressLine line = new ProgressLine();
   private final AtomicLong bytes = new AtomicLong();
 
@@ -27,6 +28,12 @@ final class PartitionSweep {
   }
 
   PartitionSweep(int partitions) {
+    this(partitions, "partitions");
+  }
+
+  /** For so many things of another kind. */
+  PartitionSweep(int partitions, String unit) {
+    this.unit = unit;
     this.partitions = partitions;
   }
 
@@ -62,7 +69,7 @@ final class PartitionSweep {
     }
     while (!ended.copy().completeOnTimeout(false, 250, TimeUnit.MILLISECONDS).join()) {
       String size = bytes.get() == 0 ? "" : ", " + bytes.get() / 1_000_000 + " MB";
-      line.show("%s: %d of %d partitions%s".formatted(activity, done.get(), partitions, size));
+      line.show("%s: %d of %d %s%s".formatted(activity, done.get(), partitions, unit, size));
     }
     List<T> all = new ArrayList<>();
     for (int at = 0; at < partitions; at++) {

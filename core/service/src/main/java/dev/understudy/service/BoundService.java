@@ -1,5 +1,6 @@
 package dev.understudy.service;
 
+import dev.understudy.api.Eraser;
 import dev.understudy.api.GroupsAreKeys;
 import dev.understudy.api.HeapState;
 import dev.understudy.api.KeyState;
@@ -195,11 +196,17 @@ public final class BoundService implements Service {
     private Object instance;
     private ServiceFactory.Rules rules = ServiceFactory.Rules.PRESENT;
     private boolean isLoadedInPart;
+    private boolean hasErased;
 
     Machine(Store store, Runnable onContextUsed) {
       WriteContext offered =
           new WriteContext(onContextUsed, () -> ((KeyedStore) store).readMillis());
-      instances = () -> factory.create(BoundService.this, store, offered, guard, () -> rules);
+      Eraser eraser =
+          () -> {
+            store.eraseKey();
+            hasErased = true;
+          };
+      instances = () -> factory.create(BoundService.this, store, eraser, offered, guard, () -> rules);
       instance = instances.get();
       context = factory.usesContext() ? offered : null;
     }
@@ -226,6 +233,10 @@ public final class BoundService implements Service {
       guard.endWrite();
       if (context != null) {
         context.end();
+      }
+      if (hasErased) {
+        hasErased = false;
+        instance = instances.get();
       }
       return result;
     }

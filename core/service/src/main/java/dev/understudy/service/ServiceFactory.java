@@ -1,5 +1,7 @@
 package dev.understudy.service;
 
+import dev.understudy.api.HeapState;
+import dev.understudy.api.Eraser;
 import dev.understudy.api.Codec;
 import dev.understudy.api.Events;
 import dev.understudy.api.KeepFor;
@@ -62,6 +64,7 @@ final class ServiceFactory {
   private record Offers(
       BoundService service,
       Store store,
+      Eraser eraser,
       WriteContext context,
       RowGuard guard,
       Supplier<Rules> rules) {
@@ -111,6 +114,11 @@ final class ServiceFactory {
     } else if (wanted == Store.class) {
       usesStore = true;
       return Offers::store;
+    } else if (wanted == Eraser.class) {
+      if (HeapState.class.isAssignableFrom(type)) {
+        throw mistake("cannot have an Eraser, since nothing tells what in a HeapState belongs to which key. A KeyState can");
+      }
+      return Offers::eraser;
     } else if (wanted == Codec.class
         && parameter.getAnnotatedType() instanceof AnnotatedParameterizedType generic) {
       AnnotatedType value = generic.getAnnotatedActualTypeArguments()[0];
@@ -153,7 +161,7 @@ final class ServiceFactory {
         "asks for a "
             + wanted.getName()
             + ". Its constructor may take a Store, a Codec<T>, Events<E>, Timers<S>, an Outbox<S>,"
-            + " a Clock, a"
+            + " an Eraser, a Clock, a"
             + " RandomGenerator and values marked @Setting; a nested class must be static");
   }
 
@@ -223,10 +231,11 @@ final class ServiceFactory {
   Object create(
       BoundService service,
       Store store,
+      Eraser eraser,
       WriteContext context,
       RowGuard guard,
       Supplier<Rules> rules) {
-    Offers offers = new Offers(service, store, context, guard, rules);
+    Offers offers = new Offers(service, store, eraser, context, guard, rules);
     Object[] arguments = sources.stream().map(source -> source.apply(offers)).toArray();
     try (ContextLoader unused = new ContextLoader(type.getClassLoader())) {
       return Objects.requireNonNull(constructor.invokeUnchecked(null, arguments));

@@ -87,6 +87,12 @@ public final class Services {
     public Rows own(String table) {
       return rows(table);
     }
+
+    @Override
+    public void eraseKey() {
+      throw new IllegalArgumentException(
+          implementation.getName() + " must not erase a key in its constructor.");
+    }
   }
 
   /** Binds an earlier version of a service, which may not have all of those settings. */

@@ -106,6 +106,9 @@ public interface NodeLog {
    */
   void makeRoom();
 
+  /** See {@link LogSettings#ageNanos}. */
+  long ageNanos();
+
   /** Syncs a batch even if nothing has changed, so that a hung disk shows as a stall. */
   void probe();
 

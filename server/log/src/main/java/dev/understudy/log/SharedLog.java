@@ -295,6 +295,11 @@ public final class SharedLog implements NodeLog {
   }
 
   @Override
+  public long ageNanos() {
+    return settings.ageNanos();
+  }
+
+  @Override
   public void probe() {
     writer.wake();
   }

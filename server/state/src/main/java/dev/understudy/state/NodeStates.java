@@ -59,6 +59,7 @@ public final class NodeStates implements NodeState {
   private long modeChanges;
   private volatile Role role = Role.UNKNOWN;
   private final BlockedKeys blockedKeys;
+  private final Switchboard switchboard;
   private final Holdbacks holdbacks = new Holdbacks();
   private final List<Listener> listeners = new ArrayList<>(1);
 
@@ -98,6 +99,7 @@ public final class NodeStates implements NodeState {
           Runnable goOn =
               () -> {
                 states.reconcile(found);
+                states.engine.purgeWithin(log.ageNanos());
                 env.atEndOfTurn(() -> ready.accept(states));
               };
           if (store == null) {
@@ -123,6 +125,7 @@ public final class NodeStates implements NodeState {
       Observer observer) {
     this.env = env;
     this.log = log;
+    this.switchboard = switchboard;
     usesStore = service.usesStore();
     ownVersion = NamedService.versionOf(service);
     mayRunLoggedCalls = settings.wasLoggedBy(ownVersion);
@@ -363,6 +366,11 @@ public final class NodeStates implements NodeState {
     @Override
     public int partitions() {
       return partitionCount;
+    }
+
+    @Override
+    public int level() {
+      return switchboard.level();
     }
 
     @Override

@@ -186,7 +186,10 @@ public final class EventFinder {
 
       byte[] row = groups.system(EventRows.groupOf(each.key)).get(each.name);
 
-      if (row != null) {
+      if (row == null) {
+        // Its key has been erased.
+        bytes += mayStopShort ? PASSED_BYTES : 0;
+      } else {
         StoredEvent event = EventRows.eventIn(new String(each.key, UTF_8), each.name, row).event();
         events.add(event);
         if (!hasRoomAfter(event)) {

@@ -30,8 +30,7 @@ public record EventPage(
     HOLDS(""),
     TOO_OLD("is too old: events behind it are no longer kept"),
     LOST(
-        "is not in this history: its event was given up by a recovery or a restore, or is of"
-            + " another key");
+        "is not in this history: its event was erased, or given up by a recovery or a restore, or is of another key");
 
     /** Completes "the cursor". */
     public final String complaint;

@@ -1,5 +1,6 @@
 package dev.understudy.service.events;
 
+import dev.understudy.api.Rows;
 import dev.understudy.api.Cursor;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Records;
@@ -83,6 +84,11 @@ public final class EventRows {
   public static Cursor cursorIn(byte[] bytes) {
     ByteBuffer in = ByteBuffer.wrap(bytes);
     return new Cursor(in.getLong(), in.getLong());
+  }
+
+  /** An erasure deletes it as a row of its own, by which those who hold the key's events notice. */
+  public static void deleteHead(Rows ofKey) {
+    ofKey.delete(HEAD);
   }
 
   static Cursor latestIn(byte @Nullable [] headOfKey) {

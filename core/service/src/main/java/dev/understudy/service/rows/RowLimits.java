@@ -1,5 +1,6 @@
 package dev.understudy.service.rows;
 
+import java.util.Arrays;
 import dev.understudy.service.CutShort;
 
 /** What a store takes, on a node as in the model that checks it. */
@@ -10,6 +11,13 @@ public final class RowLimits {
   public static final int MAX_VALUE_BYTES = 6 << 20;
 
   private RowLimits() {}
+
+  /** No row sorts after it. */
+  public static byte[] lastKey() {
+    byte[] key = new byte[MAX_KEY_BYTES];
+    Arrays.fill(key, (byte) -1);
+    return key;
+  }
 
   public static void requireGroup(int bytes) {
     requireAtMost(bytes, MAX_KEY_BYTES, "a group's name");

@@ -51,7 +51,9 @@ public final class SystemGroups {
     /** The parcels that have lately left that. */
     MIRRORED_SETTLED,
     /** The positions and the set-aside events of consumer groups. */
-    CONSUMERS
+    CONSUMERS,
+    /** When each erased key was last erased. */
+    ERASED
   }
 
   /** What the name of a key's group says. The table is empty outside its space. */
@@ -96,6 +98,21 @@ public final class SystemGroups {
     return length >= THROUGH_HASH_BYTES
         && bytes[offset] == OF_KEY[0]
         && Arrays.equals(bytes, offset, offset + OF_KEY.length, OF_KEY, 0, OF_KEY.length);
+  }
+
+  /** What the names of a key's groups start with, as do those of other keys with its hash. */
+  public static byte[] prefixOf(byte[] key) {
+    return Arrays.copyOf(keyState(key), THROUGH_HASH_BYTES);
+  }
+
+  /**
+   * Whether the name in that part of an array starts with what {@link #prefixOf} gave. An empty prefix
+   * stands for all groups that are of no key.
+   */
+  public static boolean isUnder(byte[] prefix, byte[] bytes, int offset, int length) {
+    return isOfKey(bytes, offset, length)
+        ? Arrays.equals(bytes, offset, offset + THROUGH_HASH_BYTES, prefix, 0, prefix.length)
+        : prefix.length == 0;
   }
 
   /** Null if the service has named the group. */

@@ -1,10 +1,19 @@
 package dev.understudy.service.rows;
 
+import java.util.List;
 import dev.understudy.api.Rows;
 
 /** A partition's {@link SystemGroups}. */
 public interface SystemRows {
   Rows system(byte[] group);
+
+  /**
+   * The names of the groups {@linkplain SystemGroups#isUnder under} a prefix, in any order. It may
+   * repeat one, or list one that has lost its rows. It may stop once it has as many as the limit.
+   */
+  default List<byte[]> groupNames(byte[] prefix, int limit) {
+    throw new UnsupportedOperationException("these groups cannot be listed");
+  }
 
   /** Says that a row is about to be read, so that it can come from the disk with others. */
   default void expect(byte[] group, byte[] key) {}

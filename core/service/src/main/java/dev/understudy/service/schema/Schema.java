@@ -111,6 +111,19 @@ public record Schema(
     return state.equals(Shape.VOID);
   }
 
+  /** For whatever needs to know what a key owns, in a service that does not use a store. */
+  public String sharedStateComplaint() {
+    return name
+        + " keeps one HeapState for all keys of a partition, so nothing tells what belongs to which key. A KeyState would";
+  }
+
+  /** The same in one that has groups of its own, which are not known to be keys. */
+  public String sharedRowsComplaint() {
+    return name
+        + " keeps rows with Store.rows, so nothing tells which key they belong to. If each group"
+        + " is named by its key, mark the class @GroupsAreKeys. Otherwise use Store.own";
+  }
+
   /** Whether a partition may have anything in its {@link DueIndex}. */
   public boolean hasDueWork() {
     return hasTimers() || hasOutbox() || hasEvents();

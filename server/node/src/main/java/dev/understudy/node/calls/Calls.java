@@ -147,8 +147,12 @@ public final class Calls {
         : gate.objection(command, write != null && !write.onlyReads(), request.partition());
   }
 
+  boolean hasLevel(int level) {
+    return parts.switchboard().level() >= level;
+  }
+
   @Nullable String objectionToGroupCommand(Request request, boolean isOperator) {
-    return parts.switchboard().level() < Levels.THIRD
+    return !hasLevel(Levels.THIRD)
         ? "consumer groups wait for feature level 3, which the cluster has not enabled"
         : GroupCommand.objection(
             commandOf(request), request instanceof CallMessage.WriteRequest, isOperator);

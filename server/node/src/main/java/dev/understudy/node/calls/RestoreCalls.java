@@ -1,5 +1,8 @@
 package dev.understudy.node.calls;
 
+import dev.understudy.protocol.wire.Levels;
+import dev.understudy.state.machine.EraseKey;
+import dev.understudy.state.machine.ReadKey;
 import dev.understudy.node.replica.Caller;
 import dev.understudy.node.replica.Replicas;
 import dev.understudy.protocol.CallMessage;
@@ -78,18 +81,22 @@ public final class RestoreCalls implements Channel.Handler<CallMessage>, Caller 
                   || asked instanceof Visit
                   || asked instanceof VisitIfThere
                   || asked instanceof MarkJob
+                  || asked instanceof EraseKey
                   || asked instanceof Transition
               : asked instanceof ListFailed
                   || asked instanceof ListPutOff
                   || asked instanceof TryLoad
                   || asked instanceof CheckStates
                   || asked instanceof ReadJob
+                  || asked instanceof ReadKey
                   || asked instanceof ListJobFailures
                   || asked instanceof AskStation;
       if (!isAllowed && !(asked instanceof RestoreStep)) {
         return "this is not a step of a restore, nor another command for operators";
       } else if (command.length > Write.MAX_COMMAND_BYTES) {
         return "the step is too long";
+      } else if (asked instanceof EraseKey && !calls.hasLevel(Levels.THIRD)) {
+        return "erasing waits for feature level 3, which the cluster has not enabled";
       }
       byte[] call = Objects.requireNonNull(asked).call();
       return call == null ? null : calls.objectionToWrite(call, request.partition());

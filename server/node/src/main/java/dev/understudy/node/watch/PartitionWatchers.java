@@ -148,9 +148,13 @@ final class PartitionWatchers implements SystemWork {
     Cursor[] latest = {Cursor.OLDEST};
     Changes.RowWatcher collect =
         (group, name, row) -> {
+          // An event that is added, or a head that an erasure deletes.
           SystemGroups.OfKey owner =
-              row != null && EventRows.isEvent(name) ? SystemGroups.parse(group) : null;
-          if (row == null || owner == null || owner.space() != SystemGroups.Space.EVENTS) {
+              (row != null) == EventRows.isEvent(name) ? SystemGroups.parse(group) : null;
+          if (owner == null || owner.space() != SystemGroups.Space.EVENTS) {
+            return;
+          } else if (row == null) {
+            runs.remove(owner.key());
             return;
           }
           latest[0] = EventRows.cursorIn(name);

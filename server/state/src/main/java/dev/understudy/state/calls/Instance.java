@@ -1,5 +1,10 @@
 package dev.understudy.state.calls;
 
+import dev.understudy.protocol.wire.Levels;
+import dev.understudy.service.erasure.KeyRows;
+import dev.understudy.service.erasure.Erasure;
+import dev.understudy.service.Misuse;
+import java.nio.charset.StandardCharsets;
 import dev.understudy.api.Rows;
 import dev.understudy.api.ServiceException;
 import dev.understudy.protocol.Entry;
@@ -30,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Instance {
   private static final int DEAR_BYTES = 64 << 10;
+  private static final long UNREAD = Long.MAX_VALUE;
 
   final Uncommitted rows;
   final Outgoing outgoing = new Outgoing();
@@ -50,6 +56,9 @@ final class Instance {
 
   private boolean hasRun;
 
+  /** See {@link Erasure#latestMillis}. */
+  private long erasedMillis = UNREAD;
+
   Instance(CallHost shared, Groups applied, Pending pending) {
     this.shared = shared;
     generation = shared.reloads.generation();
@@ -62,6 +71,7 @@ final class Instance {
     shared = missed.shared;
     generation = missed.generation;
     service = missed.service;
+    erasedMillis = missed.erasedMillis;
     rows = missed.rows.withoutRunning(() -> call().changes());
   }
 
@@ -90,6 +100,10 @@ final class Instance {
 
   private byte[] write(Request request) {
     Entry entry = request.entry();
+    if (request.handler() == null && predatesErasure(request)) {
+      return DroppedResults.result(
+          "its key has been erased since its request id was made; it changed nothing");
+    }
     StateMachine target = machine();
     store.setWritable(true);
     SystemHandler handler = request.handler();
@@ -117,6 +131,14 @@ final class Instance {
     }
     store.setWritable(false);
     return result;
+  }
+
+  private boolean predatesErasure(Request request) {
+    if (erasedMillis == UNREAD) {
+      erasedMillis = service.usesStore() ? Erasure.latestMillis(store) : Long.MIN_VALUE;
+    }
+    return request.write().issuedMillis() <= erasedMillis
+        && Erasure.of(store, store.key()).follows(request.write(), request.entry().wallMillis());
   }
 
   /** No caller hears of a system command's exception, so its call is dropped and can be retried. */
@@ -220,6 +242,29 @@ final class Instance {
     @Override
     public void send(byte[] to, byte[] sent) {
       call().send(to, sent);
+    }
+
+    @Override
+    public List<byte[]> groupNames(byte[] prefix, int limit) {
+      return call().groupNames(prefix, limit);
+    }
+
+    @Override
+    public void eraseKey() {
+      if (shared.host.events().level() < Levels.THIRD) {
+        throw call().failWith(new VersionGap("would erase its key, which waits for feature level 3"));
+      }
+      KeyRows owned = new KeyRows(store, schema(), new String(key(), StandardCharsets.UTF_8));
+      String objection = owned.objection();
+      if (objection != null) {
+        throw new Misuse(objection);
+      }
+      owned.erase(Long.MAX_VALUE);
+      Request request = Objects.requireNonNull(call().request());
+      long wallMillis = request.entry().wallMillis();
+      long madeMillis = request.handler() == null ? request.write().issuedMillis() : wallMillis;
+      Erasure.note(store, key(), request.write(), Math.min(madeMillis, wallMillis));
+      erasedMillis = UNREAD;
     }
   }
 

@@ -36,6 +36,11 @@ final class Reading implements SystemRows {
   }
 
   @Override
+  public List<byte[]> groupNames(byte[] prefix, int limit) {
+    return by.instance(machine).rows.names(prefix, limit);
+  }
+
+  @Override
   public Rows system(byte[] group) {
     return by.latestRows(machine, group);
   }

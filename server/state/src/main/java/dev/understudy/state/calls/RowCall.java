@@ -223,6 +223,18 @@ abstract class RowCall extends Invocation {
     }
   }
 
+  List<byte[]> groupNames(byte[] prefix, int limit) {
+    try {
+      enter();
+      return instance.rows.names(prefix, limit);
+    } catch (Throwable thrown) {
+      failure = failure == null && (inState || thrown instanceof Error) ? thrown : failure;
+      throw thrown;
+    } finally {
+      inState = false;
+    }
+  }
+
   void scan(CallRows group, byte[] from, byte[] to, boolean descending, Rows.Visitor visitor) {
     Rows.Visitor outsideState =
         (key, value) -> {

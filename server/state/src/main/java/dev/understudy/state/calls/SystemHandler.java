@@ -1,5 +1,8 @@
 package dev.understudy.state.calls;
 
+import dev.understudy.service.schema.Schema;
+import dev.understudy.state.machine.EraseKey;
+import dev.understudy.state.machine.ReadKey;
 import dev.understudy.protocol.Effect;
 import dev.understudy.service.rows.KeyedStore;
 import dev.understudy.service.rows.SystemRows;
@@ -153,6 +156,20 @@ interface SystemHandler {
       return new TryLoadHandler();
     } else if (command instanceof CheckStates check) {
       return new CheckStatesHandler(check.states());
+    } else if (command instanceof ReadKey read) {
+      return (RowsHandler)
+          (by, machine, request) ->
+              Reading.of(by, machine, rows -> read.runOn(rows, by.instance(machine).schema()));
+    } else if (command instanceof EraseKey erase) {
+      return ifThereIsRoom(
+          (by, machine, request) -> {
+            Schema schema = by.instance(machine).schema();
+            Effect effect =
+                SystemRowChange.of(by, machine, rows -> erase.runOn(rows, schema, request.entry()));
+            // Its fields may hold what has gone.
+            by.forgetInstance();
+            return effect;
+          });
     } else if (command instanceof ReadJob read) {
       return onRows(read::runOn);
     } else if (command instanceof ListJobFailures list) {

@@ -37,6 +37,11 @@ final class SystemRowChange implements SystemRows {
   }
 
   @Override
+  public List<byte[]> groupNames(byte[] prefix, int limit) {
+    return by.instance(machine).rows.names(prefix, limit);
+  }
+
+  @Override
   public Rows system(byte[] group) {
     return new Amended(group, by.latestRows(machine, group));
   }

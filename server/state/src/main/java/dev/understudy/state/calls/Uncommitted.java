@@ -1,5 +1,7 @@
 package dev.understudy.state.calls;
 
+import java.util.ArrayList;
+import java.util.List;
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.rows.Changes;
@@ -86,6 +88,18 @@ final class Uncommitted {
 
   Rows appliedRows(byte[] name) {
     return applied.rows(name);
+  }
+
+  /** As {@link Groups#names}. */
+  List<byte[]> names(byte[] prefix, int limit) {
+    List<byte[]> names = new ArrayList<>(applied.names(prefix, limit));
+    if (unlayeredGroups != 0) {
+      catchUp();
+    }
+    if (layer != null) {
+      names.addAll(layer.slots.names(prefix, limit));
+    }
+    return names;
   }
 
   /** A group's rows for reading, given those that are applied. */

@@ -1,5 +1,6 @@
 package dev.understudy.state.engine;
 
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Role;
@@ -60,6 +61,11 @@ public record Host(
     /** The cluster's. It is asked on any thread. */
     default Role role() {
       return Role.UNKNOWN;
+    }
+
+    /** The enabled feature level. It is asked on any thread. */
+    default int level() {
+      return Levels.THIRD;
     }
 
     /** Request ids take so much more, or less. It is called on any thread. */

@@ -40,6 +40,8 @@ final class SystemCodec {
           kind("JOB1", ReadJob.class),
           kind("JFL1", ListJobFailures.class),
           kind("END1", MarkJob.class),
+          kind("KEY1", ReadKey.class),
+          kind("ERA1", EraseKey.class),
           kind("MIR1", MirrorStep.class),
           kind("STA1", AskStation.class),
           kind("STG1", ReadStaged.class),

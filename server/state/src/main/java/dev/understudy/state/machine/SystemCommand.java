@@ -40,6 +40,8 @@ public sealed interface SystemCommand
         VisitIfThere,
         TryLoad,
         CheckStates,
+        ReadKey,
+        EraseKey,
         ReadJob,
         ListJobFailures,
         MarkJob,

@@ -4,18 +4,12 @@ import dev.understudy.service.events.EventRows;
 import dev.understudy.service.rows.KeyedStore;
 import dev.understudy.service.rows.RowLimits;
 import dev.understudy.service.rows.SystemGroups;
-import java.util.Arrays;
 
 /**
- * A visit to a key that may have been erased since it was listed. No store can list a key's groups,
- * so if the one that was seen is empty, the key is passed over and noted for a second listing.
+ * A visit to a key that may have been erased since it was listed. If the one that was seen is empty, the key is passed over and noted for a second listing.
  */
 public record VisitIfThere(Visit visit, byte[] group) implements SystemCommand {
-  private static final byte[] LAST_ROW = new byte[RowLimits.MAX_KEY_BYTES];
-
-  static {
-    Arrays.fill(LAST_ROW, (byte) -1);
-  }
+  private static final byte[] LAST_ROW = RowLimits.lastKey();
 
   /** The job as whose failures those keys are kept. */
   public static long doubtsOf(long job) {

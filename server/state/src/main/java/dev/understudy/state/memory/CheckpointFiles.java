@@ -175,6 +175,12 @@ final class CheckpointFiles {
     moveSparsest();
   }
 
+  /** Rids the files of all but the current checkpoints. */
+  void purge() {
+    packs.purge();
+    moveSparsest();
+  }
+
   /** Copies what is current in a nearly dead pack, byte for byte, which needs no state loaded. */
   private void moveSparsest() {
     Pack pack = moving > 0 ? null : packs.sparsest(SaveQueue.PACK_BYTES);

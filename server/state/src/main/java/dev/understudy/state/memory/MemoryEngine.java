@@ -107,6 +107,18 @@ public final class MemoryEngine implements Engine {
     }
   }
 
+  /** A file that is in use at one purge is cleared by the next. */
+  @Override
+  public void purgeWithin(long ageNanos) {
+    host.env()
+        .schedule(
+            ageNanos / 4,
+            () -> {
+              files.purge();
+              purgeWithin(ageNanos);
+            });
+  }
+
   /** The log asks for checkpoints only as it grows, which it does not on a nearly full disk. */
   private void saveShrunkStates() {
     Space space = host.env().disk().space();

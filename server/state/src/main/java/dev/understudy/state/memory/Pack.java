@@ -48,6 +48,12 @@ public final class Pack {
 
   boolean unreadable;
 
+  /** Whether it has met a {@link Packs#purge}, and so is never used again. */
+  boolean isPurged;
+
+  /** From here on it is known to hold only zeros. */
+  long zerosFrom = Long.MAX_VALUE;
+
   Pack(String name, long fileBytes) {
     this.name = name;
     this.fileBytes = fileBytes;
@@ -84,6 +90,12 @@ public final class Pack {
 
   boolean isNeeded() {
     return users > 0 || currents > 0;
+  }
+
+  /** Whether it holds one that is no longer current, other than behind all that it lists. */
+  boolean hasGaps() {
+    return currents < listed.size()
+        || listed.stream().anyMatch(each -> each.offset + each.bytes > HEAD_BYTES + currentBytes);
   }
 
   byte[] encodeHead() {

@@ -25,6 +25,7 @@ final class Packs {
   private static final int MAX_SPARES = 8;
   private static final long MAX_SPARE_BYTES = 256 << 20;
   private static final long SLACK_BYTES = 64 << 10;
+  private static final int CLEARED_BYTES = 1 << 20;
   private static final long RETRY_NANOS = 1_000_000_000;
   private static final long THRIFT_NANOS = 5_000_000_000L;
 
@@ -38,6 +39,7 @@ final class Packs {
   private List<Completion> awaitingSync = new ArrayList<>(0);
   private boolean syncing;
   private long nextNumber;
+  private int purges;
   private long thriftyUntilNanos;
 
   /** The heads that still list a removed checkpoint, because rewriting them has failed. */
@@ -85,15 +87,16 @@ final class Packs {
     if (!inUse.contains(pack) || pack.isNeeded()) {
       return;
     }
-    if (!pack.hasHead() || pack.unreadable) {
+    if (!pack.hasHead() || pack.unreadable || pack.isPurged) {
       delete(pack);
       return;
     }
+    int purgesBefore = purges;
     retire(pack);
     writeHead(
         pack,
         failure -> {
-          if (failure == null) {
+          if (failure == null && purges == purgesBefore) {
             keepAsSpare(pack);
           } else {
             deleteFile(pack);
@@ -105,6 +108,42 @@ final class Packs {
   void beThrifty() {
     thriftyUntilNanos = env.nanos() + THRIFT_NANOS;
     trimSpares();
+  }
+
+  /**
+   * Deletes the spares, and clears what earlier uses have left at the end of the other files. Those
+   * with gaps are then the {@link #sparsest}.
+   */
+  void purge() {
+    purges++;
+    spares.forEach(this::deleteFile);
+    spares.clear();
+    for (Pack pack : inUse) {
+      pack.isPurged = true;
+      if (pack.hasHead() && pack.users == 0 && !pack.hasGaps()) {
+        clearEnd(pack, Pack.HEAD_BYTES + pack.currentBytes);
+      }
+    }
+  }
+
+  /** It goes backwards, so that the next purge can go on after a failure. */
+  private void clearEnd(Pack pack, long start) {
+    long end = Math.min(pack.fileBytes, pack.zerosFrom);
+    int length = (int) Math.min(CLEARED_BYTES, end - start);
+    if (length > 0 && inUse.contains(pack)) {
+      DiskFile file = env.disk().open(pack.name, Lane.BULK);
+      file.writeAndSync(
+          end - length,
+          new byte[length],
+          length,
+          failure -> {
+            if (failure == null) {
+              pack.zerosFrom = end - length;
+              clearEnd(pack, start);
+            }
+          });
+      file.close();
+    }
   }
 
   private boolean isThrifty() {
@@ -233,6 +272,9 @@ final class Packs {
     long most = 0;
     long total = 0;
     for (Pack pack : inUse) {
+      if (pack.isPurged && pack.hasHead() && pack.users == 0 && !pack.unreadable && pack.hasGaps()) {
+        return pack;
+      }
       long current = pack.currentBytes;
       long mostBytes =
           thrifty ? current + current / 4 + 2 * Pack.HEAD_BYTES : 4 * current + SLACK_BYTES;

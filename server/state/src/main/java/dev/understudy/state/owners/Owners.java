@@ -14,9 +14,7 @@ public final class Owners {
   /** Throws {@link IllegalArgumentException} for a service whose keys share one state. */
   public Owners(Schema schema, int partitions) {
     if (!schema.usesStore()) {
-      throw new IllegalArgumentException(
-          schema.name()
-              + " keeps one HeapState for all keys of a partition, so nothing tells what belongs to which key. A KeyState would");
+      throw new IllegalArgumentException(schema.sharedStateComplaint());
     }
     this.schema = schema;
     this.partitions = partitions;
@@ -35,10 +33,7 @@ public final class Owners {
     }
     String name = Names.decode(group);
     if (!schema.groupsAreKeys()) {
-      throw new IllegalArgumentException(
-          ("%s keeps rows with Store.rows, so nothing tells which key they belong to. If each group"
-                  + " is named by its key, mark the class @GroupsAreKeys. Otherwise use Store.own")
-              .formatted(schema.name()));
+      throw new IllegalArgumentException(schema.sharedRowsComplaint());
     } else if (Partitioning.partitionOf(name, partitions) != partition) {
       throw new IllegalArgumentException(
           "%s is marked @GroupsAreKeys, but partition %d has a group that none of its keys names. `export` shows the groups"

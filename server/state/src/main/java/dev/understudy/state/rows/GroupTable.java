@@ -51,6 +51,19 @@ public final class GroupTable implements Groups {
     return new Group(name);
   }
 
+  /** It looks at every group, since an index would cost each write more than it saves here. */
+  @Override
+  public List<byte[]> names(byte[] prefix, int limit) {
+    List<byte[]> names = new ArrayList<>();
+    for (int slot = 0; slot < slots.length && names.size() < limit; slot++) {
+      Object group = slots[slot];
+      if (group != null && PagedGroup.page(group, 0).isUnder(prefix)) {
+        names.add(PagedGroup.page(group, 0).name());
+      }
+    }
+    return names;
+  }
+
   /** About the heap that the rows take. */
   public long memoryBytes() {
     return pageBytes + 8L * slots.length;

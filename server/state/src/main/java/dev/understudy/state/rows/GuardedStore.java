@@ -1,5 +1,6 @@
 package dev.understudy.state.rows;
 
+import java.util.List;
 import dev.understudy.api.Rows;
 import dev.understudy.api.Store;
 import dev.understudy.api.Text;
@@ -15,6 +16,7 @@ public final class GuardedStore implements KeyedStore {
   private final Groups groups;
   private final @Nullable RunningCall running;
   private boolean writable;
+  private int erasures;
 
   /** The parts of a {@link KeyedStore} that belong to whichever call is running. */
   public interface RunningCall {
@@ -27,6 +29,10 @@ public final class GuardedStore implements KeyedStore {
     long undisputedMillis(long wallMillis);
 
     void send(byte[] to, byte[] call);
+
+    List<byte[]> groupNames(byte[] prefix, int limit);
+
+    void eraseKey();
   }
 
   /** For calls that earlier releases logged, which had none of those. */
@@ -68,6 +74,23 @@ public final class GuardedStore implements KeyedStore {
   @Override
   public void send(byte[] to, byte[] call) {
     running().send(to, call);
+  }
+
+  @Override
+  public List<byte[]> groupNames(byte[] prefix, int limit) {
+    return running().groupNames(prefix, limit);
+  }
+
+  @Override
+  public void eraseKey() {
+    requireWritable();
+    running().eraseKey();
+    erasures++;
+  }
+
+  /** How often a call has erased its key. */
+  public int erasures() {
+    return erasures;
   }
 
   @Override

@@ -118,6 +118,10 @@ final class Page {
     return Arrays.copyOfRange(rows(), base, base + nameLength);
   }
 
+  boolean isUnder(byte[] prefix) {
+    return SystemGroups.isUnder(prefix, rows(), base, nameLength);
+  }
+
   boolean isNamed(byte[] name) {
     return Arrays.equals(rows(), base, base + nameLength, name, 0, name.length);
   }

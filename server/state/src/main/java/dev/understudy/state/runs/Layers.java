@@ -129,6 +129,11 @@ public final class Layers implements StoreCalls.Backing, Groups {
     return new GroupRows(this, name);
   }
 
+  @Override
+  public List<byte[]> names(byte[] prefix, int limit) {
+    return new GroupListing(this, prefix, limit).names();
+  }
+
   /** The memtable that takes changes. */
   Memtable changing() {
     if (shortcuts != null) {

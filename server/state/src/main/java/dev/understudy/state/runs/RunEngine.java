@@ -178,6 +178,11 @@ public final class RunEngine implements Engine {
   }
 
   @Override
+  public void purgeWithin(long ageNanos) {
+    spaceReclaimer.purgeWithin(ageNanos);
+  }
+
+  @Override
   public long storedBytes(int partition) {
     RunState state = states.get(partition);
     return state == null ? 0 : state.stored().bytes();

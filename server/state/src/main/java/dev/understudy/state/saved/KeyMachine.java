@@ -1,7 +1,7 @@
 package dev.understudy.state.saved;
 
+import dev.understudy.state.rows.GuardedStore;
 import dev.understudy.api.Rows;
-import dev.understudy.api.Store;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
 import dev.understudy.service.rows.RowLimits;
@@ -28,7 +28,7 @@ public final class KeyMachine implements StateMachine {
   private static final byte[] ROW = {};
 
   private final Service code;
-  private final Store store;
+  private final GuardedStore store;
   private final Groups groups;
 
   /** By group, the least recently used first. */
@@ -51,7 +51,7 @@ public final class KeyMachine implements StateMachine {
   }
 
   /** It must not be used after one of its methods has thrown. */
-  public KeyMachine(Service code, Store store, Groups groups) {
+  public KeyMachine(Service code, GuardedStore store, Groups groups) {
     this.code = code;
     this.store = store;
     this.groups = groups;
@@ -69,7 +69,12 @@ public final class KeyMachine implements StateMachine {
     if (before.row != null && !before.isChecked) {
       Saving.requireStoredIsKept(stateIn(before.row), code.open(store));
     }
+    int erasures = store.erasures();
     byte[] result = before.instance.write(command, wallMillis, seed);
+    if (store.erasures() != erasures) {
+      remember(new Loaded(before.group, code.open(store), null, true));
+      return result;
+    }
     byte[] saved = Saving.save(before.instance);
     byte[] row = rowOf(saved);
     StateMachine next = code.open(store);

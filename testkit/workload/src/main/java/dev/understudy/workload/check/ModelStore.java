@@ -91,6 +91,12 @@ final class ModelStore implements KeyedStore {
     sent.add(new Deliveries.Sent(new String(to, StandardCharsets.UTF_8), ByteBuffer.wrap(call)));
   }
 
+  @Override
+  public void eraseKey() {
+    groups.values().forEach(Map::clear);
+    hash = 0;
+  }
+
   /** What has been sent since this was last asked. */
   List<Deliveries.Sent> takeSent() {
     List<Deliveries.Sent> taken = List.copyOf(sent);

@@ -33,6 +33,19 @@ public final class GroupKeys {
     return key;
   }
 
+  /** The keys of the groups {@linkplain SystemGroups#isUnder under} a prefix lie from here. */
+  public static KeyBound startOf(byte[] prefix) {
+    return KeyBound.before(prefix.length == 0 ? prefix : of(prefix));
+  }
+
+  /** Up to here. */
+  public static KeyBound endOf(byte[] prefix) {
+    byte[] key = prefix.length == 0 ? new byte[1] : of(prefix);
+    // It takes the place of the length, whose first byte is always lower.
+    key[key.length - 1] = (byte) OF_KEY;
+    return KeyBound.before(key);
+  }
+
   public static byte[] nameOf(byte[] key) {
     boolean isOfKey = key[0] == (byte) OF_KEY;
     int lengthAt = isOfKey ? 1 + HASH_BYTES : 0;

@@ -1,5 +1,6 @@
 package dev.understudy.state.runs.compaction;
 
+import java.util.concurrent.TimeUnit;
 import dev.understudy.state.runs.file.Run;
 import java.util.List;
 
@@ -57,6 +58,16 @@ public final class MergeRule {
 
   static long staleHours(long storeBytes) {
     return Math.max(LEAST_STALE_HOURS, storeBytes / BYTES_FOR_A_STALE_HOUR);
+  }
+
+  /** How long a store of that size may take over rewriting itself, however soon that is wanted. */
+  static long rewriteNanos(long storeBytes) {
+    return storeBytes * (TimeUnit.HOURS.toNanos(1) / BYTES_FOR_A_STALE_HOUR);
+  }
+
+  /** Whether the hours in the runs see to it that a deleted row is gone within that time. */
+  static boolean purgesWithin(long nanos) {
+    return TimeUnit.NANOSECONDS.toHours(nanos) >= 2 * LEAST_STALE_HOURS;
   }
 
   /**

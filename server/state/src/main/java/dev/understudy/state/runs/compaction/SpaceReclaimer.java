@@ -1,5 +1,6 @@
 package dev.understudy.state.runs.compaction;
 
+import java.util.function.Consumer;
 import dev.understudy.env.Environment;
 import dev.understudy.env.SlicedWalk;
 import dev.understudy.env.Space;
@@ -72,6 +73,23 @@ public final class SpaceReclaimer {
           sweep(PATIENCE_NANOS, USUAL_SHARE);
           start();
         });
+  }
+
+  /** Runs are dated by the hour, so for a short time it rewrites whatever may hide a row. */
+  public void purgeWithin(long ageNanos) {
+    if (!MergeRule.purgesWithin(ageNanos)) {
+      env.schedule(
+          Math.max(ageNanos / 2, MergeRule.rewriteNanos(storeBytes)),
+          () -> {
+            review(SpaceReclaimer::doomIfChanged);
+            purgeWithin(ageNanos);
+          });
+    }
+  }
+
+  private static void doomIfChanged(RunState state) {
+    List<Run> runs = state.stored().runs();
+    runs.forEach(run -> run.file.isDoomed |= runs.size() > 1 || run.file.liveBytes < run.file.length);
   }
 
   /** Space is wanted now. */
@@ -152,13 +170,15 @@ public final class SpaceReclaimer {
     wasTight = isTight;
     if (doomed || mayFit || reviewedHour != engine.hour()) {
       reviewedHour = engine.hour();
-      List<RunState> states = engine.states();
-      SlicedWalk slicedWalk = new SlicedWalk(env);
-      slicedWalk.through(
-          states,
-          state -> state.stored().runs().forEach(this::doomIfOld),
-          () -> slicedWalk.through(states, engine.merger::consider, () -> {}));
+      review(state -> state.stored().runs().forEach(this::doomIfOld));
     }
+  }
+
+  private void review(Consumer<RunState> doom) {
+    List<RunState> states = engine.states();
+    SlicedWalk slicedWalk = new SlicedWalk(env);
+    slicedWalk.through(
+        states, doom, () -> slicedWalk.through(states, engine.merger::consider, () -> {}));
   }
 
   private void doomIfOld(Run run) {

@@ -1,5 +1,6 @@
 package dev.understudy.state.runs.memtable;
 
+import java.util.function.Consumer;
 import dev.understudy.api.Text;
 import dev.understudy.state.runs.block.Item;
 import dev.understudy.state.runs.block.KeyBound;
@@ -131,16 +132,27 @@ public final class Memtable {
   /** A group and its key. */
   public record Named(KeyBound key, int group) {}
 
+  /** Shows the keys of its groups in no order. Each is valid only during the call. */
+  public void forEachGroup(Consumer<KeyBound> viewer) {
+    KeyBound key = new KeyBound();
+    for (long known : groups) {
+      if (known != 0) {
+        viewer.accept(keyOf((int) known, key));
+      }
+    }
+  }
+
+  private KeyBound keyOf(int group, KeyBound into) {
+    return into.set(arena.array(group), Arena.offset(group) + KEY, keyLengthOf(group), false);
+  }
+
   public Named[] sortedGroups() {
     Named[] sorted = new Named[groupCount];
     int count = 0;
     for (long known : groups) {
       if (known != 0) {
         int group = (int) known;
-        KeyBound key =
-            new KeyBound()
-                .set(arena.array(group), Arena.offset(group) + KEY, keyLengthOf(group), false);
-        sorted[count++] = new Named(key, group);
+        sorted[count++] = new Named(keyOf(group, new KeyBound()), group);
       }
     }
     Arrays.sort(sorted, (one, other) -> one.key.compareTo(other.key));

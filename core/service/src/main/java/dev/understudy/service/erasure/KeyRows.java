@@ -1,0 +1,135 @@
+package dev.understudy.service.erasure;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.understudy.api.Rows;
+import dev.understudy.service.consumers.GroupRows;
+import dev.understudy.service.encoding.Names;
+import dev.understudy.service.events.EventRows;
+import dev.understudy.service.rows.RowLimits;
+import dev.understudy.service.rows.SystemGroups;
+import dev.understudy.service.rows.SystemRows;
+import dev.understudy.service.rows.TimerTable;
+import dev.understudy.service.schema.Schema;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** All that one key owns in its partition. */
+public final class KeyRows {
+  private static final byte[] FIRST = {};
+  private static final byte[] LAST = RowLimits.lastKey();
+
+  /** A partition with so many groups of no key is not searched further for one that has rows. */
+  private static final int MOST_UNOWNED = 1000;
+
+  /** About what a change takes beyond the names in it. */
+  private static final int CHANGE_BYTES = 32;
+
+  private final SystemRows store;
+  private final Schema schema;
+  private final String key;
+  private final byte[] utf8;
+  private long changedBytes;
+
+  public KeyRows(SystemRows store, Schema schema, String key) {
+    this.store = store;
+    this.schema = schema;
+    this.key = key;
+    utf8 = key.getBytes(UTF_8);
+  }
+
+  /** Why it cannot be known what the key owns, or null if it can. The rest needs null here. */
+  public @Nullable String objection() {
+    if (!schema.usesStore()) {
+      return schema.sharedStateComplaint();
+    } else if (schema.groupsAreKeys()) {
+      return null;
+    }
+    List<byte[]> unowned = store.groupNames(new byte[0], MOST_UNOWNED);
+    return unowned.size() >= MOST_UNOWNED
+            || unowned.stream().anyMatch(name -> SystemGroups.spaceOf(name) == null && hasRows(name))
+        ? schema.sharedRowsComplaint()
+        : null;
+  }
+
+  /** Its groups by name. Some may be empty. */
+  public NavigableSet<byte[]> groups() {
+    NavigableSet<byte[]> groups = new TreeSet<>(Arrays::compareUnsigned);
+    for (byte[] name : store.groupNames(SystemGroups.prefixOf(utf8), Integer.MAX_VALUE)) {
+      SystemGroups.OfKey owner = SystemGroups.parse(name);
+      if (owner != null && owner.key().equals(key)) {
+        groups.add(name);
+      }
+    }
+    byte[] named = Names.encode(key);
+    if (schema.groupsAreKeys() && named.length <= RowLimits.MAX_KEY_BYTES) {
+      groups.add(named);
+    }
+    return groups;
+  }
+
+  /** Shows the rows of one of those from a row on. */
+  public void visit(byte[] group, byte[] from, Rows.Visitor visitor) {
+    store.system(group).ascend(from, LAST, visitor);
+  }
+
+  /**
+   * Removes it all and returns true, unless that takes more than about so many bytes of changes. The
+   * feed keeps the events' cursors until they expire, so that its readers can go on from them.
+   */
+  public boolean erase(long enoughBytes) {
+    NavigableSet<byte[]> groups = groups();
+    byte[] timers = TimerTable.groupOf(utf8);
+    // They go first, so that none fires in a key that has lost a part of its rows.
+    if (groups.remove(timers) && !cancelAll(timers, enoughBytes)) {
+      return false;
+    }
+    for (byte[] group : groups) {
+      if (changedBytes >= enoughBytes) {
+        return false;
+      }
+      empty(group);
+    }
+    GroupRows.erase(store, key);
+    return true;
+  }
+
+  /** One by one, since the due index and the counts of overdue calls follow each. */
+  private boolean cancelAll(byte[] group, long enoughBytes) {
+    List<byte[]> names = new ArrayList<>();
+    visit(
+        group,
+        FIRST,
+        (name, timer) -> {
+          changedBytes += 2L * (CHANGE_BYTES + group.length + name.length);
+          return names.add(name) && changedBytes < enoughBytes;
+        });
+    names.forEach(new TimerTable(store, group)::cancel);
+    return changedBytes < enoughBytes;
+  }
+
+  private void empty(byte[] group) {
+    Rows rows = store.system(group);
+    List<byte[]> ends = new ArrayList<>(2);
+    rows.ascend(FIRST, LAST, (row, value) -> !ends.add(row));
+    if (ends.isEmpty()) {
+      return;
+    }
+    rows.descend(FIRST, LAST, (row, value) -> !ends.add(row));
+    if (SystemGroups.spaceOf(group) == SystemGroups.Space.EVENTS) {
+      EventRows.deleteHead(rows);
+    }
+    rows.deleteRange(ends.get(0), ends.get(1));
+    changedBytes += CHANGE_BYTES + group.length + ends.get(0).length + ends.get(1).length;
+  }
+
+  private boolean hasRows(byte[] group) {
+    List<byte[]> first = new ArrayList<>(1);
+    visit(group, FIRST, (row, value) -> !first.add(row));
+    return !first.isEmpty();
+  }
+}

@@ -1,0 +1,68 @@
+package dev.understudy.state.runs;
+
+import dev.understudy.state.DiskStore;
+import dev.understudy.state.runs.block.BlockSource;
+import dev.understudy.state.runs.block.CachedReader;
+import dev.understudy.state.runs.block.GroupKeys;
+import dev.understudy.state.runs.block.Item;
+import dev.understudy.state.runs.block.KeyBound;
+import dev.understudy.state.runs.block.TreeCursor;
+import dev.understudy.state.runs.file.Run;
+import dev.understudy.state.runs.memtable.FrozenMemtable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Does {@link dev.understudy.state.rows.Groups#names} in all layers of a partition. */
+record GroupListing(Layers layers, byte[] prefix, int limit) {
+  List<byte[]> names() {
+    List<byte[]> names = stored();
+    KeyBound start = GroupKeys.startOf(prefix);
+    KeyBound end = GroupKeys.endOf(prefix);
+    Consumer<KeyBound> viewer =
+        key -> {
+          if (names.size() < limit && key.compareTo(start) >= 0 && key.compareTo(end) < 0) {
+            names.add(GroupKeys.nameOf(key.key()));
+          }
+        };
+    if (layers.active != null) {
+      layers.active.forEachGroup(viewer);
+    }
+    for (FrozenMemtable frozen : layers.frozen) {
+      frozen.table().forEachGroup(viewer);
+    }
+    return names;
+  }
+
+  private List<byte[]> stored() {
+    CachedReader reader = layers.worker.readers.take(!layers.mayMiss);
+    try {
+      return inRuns(reader);
+    } catch (CachedReader.Uncached uncached) {
+      throw new ColdRead(new GroupRows(layers, prefix), null, 0, this::inRuns);
+    } catch (DiskStore.Failure failure) {
+      layers.failure = failure;
+      throw failure;
+    } finally {
+      reader.close();
+    }
+  }
+
+  private List<byte[]> inRuns(BlockSource source) {
+    List<byte[]> names = new ArrayList<>();
+    KeyBound start = GroupKeys.startOf(prefix);
+    KeyBound end = GroupKeys.endOf(prefix);
+    for (Run run : layers.runs) {
+      TreeCursor at = new TreeCursor(run, source, run.root(source), false, start);
+      while (at.valid && at.low.compareTo(end) < 0 && names.size() < limit) {
+        if (at.kind == Item.CHILD) {
+          at.open(start);
+        } else {
+          names.add(GroupKeys.nameOf(at.low.key()));
+          at.advance();
+        }
+      }
+    }
+    return names;
+  }
+}
