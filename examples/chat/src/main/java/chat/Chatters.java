@@ -52,6 +52,8 @@ public final class Chatters implements Application<Chat> {
     String group = "#" + guest;
     actor.service().join(guest, group);
     actor.service().post(guest, group, "passing by", Optional.empty());
+    actor.service().schedule(guest, group, "never posted", 1);
+    actor.sleep(Duration.ofMillis(actor.random().nextLong(20)));
     actor.service().deleteAccount(guest);
     actor.sleep(Duration.ofMillis(100));
     require(actor.service().messages(guest, group, 0).isEmpty(), guest + " still has messages");

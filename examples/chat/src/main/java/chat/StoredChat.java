@@ -177,12 +177,10 @@ public final class StoredChat implements Chat {
         timer,
         clock.instant().plusSeconds(inSeconds),
         chat -> chat.postScheduled(user, timer, group, text));
-    store.own("scheduled").put(bytes(timer), EMPTY);
   }
 
   @Override
   public void postScheduled(String user, String timer, String group, String text) {
-    store.own("scheduled").delete(bytes(timer));
     requireMember(group);
     outbox.send(chat -> chat.publish(group, user, text, Optional.empty()));
   }
@@ -191,12 +189,8 @@ public final class StoredChat implements Chat {
   public void deleteAccount(String user) {
     for (String group : namesIn("groups")) {
       outbox.send(chat -> chat.setMember(group, user, false));
-      messagesOf(group).deleteRange(EMPTY, END);
-      receiptsOf(group).deleteRange(EMPTY, END);
     }
-    namesIn("scheduled").forEach(timers::cancel);
-    store.own("scheduled").deleteRange(EMPTY, END);
-    store.own("groups").deleteRange(EMPTY, END);
+    store.eraseKey();
   }
 
   @Override

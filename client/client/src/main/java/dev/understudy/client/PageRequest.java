@@ -210,7 +210,11 @@ public final class PageRequest implements Watches.Request {
     }
     announced = pushed.latest();
     List<StoredEvent> events = pushed.events();
-    if (pushed.previous().equals(after) && !events.isEmpty()) {
+    if (pushed.isErasure()) {
+      // A read that is under way may be from before.
+      isCovered = false;
+      Objects.requireNonNull(topic).partition.queries.addKnown(this);
+    } else if (pushed.previous().equals(after) && !events.isEmpty()) {
       events = events.size() > limit ? events.subList(0, limit) : events;
       answer(new EventPage(EventPage.Verdict.HOLDS, events, pushed.latest()));
     } else if (after == null || after.serial() == 0 || pushed.latest().isAfter(after)) {

@@ -40,6 +40,10 @@ final class RecentPushes {
     trim(nanos);
   }
 
+  void forget(@Nullable String key) {
+    byPlace.keySet().removeIf(place -> place.key.equals(key));
+  }
+
   void trim(long nanos) {
     while (!oldestFirst.isEmpty()
         && (bytes > MOST_BYTES || nanos - oldestFirst.element().nanos > KEPT_NANOS)) {

@@ -83,7 +83,9 @@ final class Topic {
       setEnd(pushed.key(), pushed.latest());
     }
     long now = partition.all.env.nanos();
-    if (waits.isEmpty() || now < keepsUntilNanos) {
+    if (pushed.isErasure()) {
+      partition.all.recent.forget(pushed.key());
+    } else if (waits.isEmpty() || now < keepsUntilNanos) {
       partition.all.recent.add(pushed, now);
     }
     currentWaits().forEach(wait -> wait.onPushed(pushed));

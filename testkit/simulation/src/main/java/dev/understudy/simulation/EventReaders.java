@@ -113,7 +113,12 @@ final class EventReaders {
   @Nullable String objection(IntPredicate among, long pastMillis) {
     for (Place place : places) {
       Cursor latest = checker.latest(place.partition, place.key);
-      if (!place.hasCaughtUp(latest) && among.test(place.partition)) {
+      boolean lacksOnlyErased =
+          place.key == null
+              && place.reached != null
+              && place.goal.isAfter(place.reached)
+              && checker.areErased(place.partition, place.reached, place.goal);
+      if (!place.hasCaughtUp(latest) && !lacksOnlyErased && among.test(place.partition)) {
         return "a reader of %s in partition %d has stopped at %s, and not at %s"
             .formatted(
                 place.key == null ? "the feed" : place.key, place.partition, place.reached, latest);
@@ -126,6 +131,15 @@ final class EventReaders {
         .mapToObj(partition -> "the events of partition " + partition + " have not expired")
         .findFirst()
         .orElse(null);
+  }
+
+  private void requireErased(int partition, Cursor last, Cursor reached) {
+    if (!reached.isAfter(last) || !checker.areErased(partition, last, reached)) {
+      verdicts.broken(
+          EventsInOrder.RULE,
+          partition,
+          "the feed's cursor " + reached + " is not that of its last event");
+    }
   }
 
   private final class Seat {
@@ -265,10 +279,11 @@ final class EventReaders {
                   .filter(
                       each -> Partitioning.partitionOf(each.key(), partitions) == place.partition)
                   .toList();
-          if (!reached.equals(its.isEmpty() ? after : its.get(its.size() - 1).cursor())) {
-            fail(
-                place.partition, "the feed's cursor " + reached + " is not that of its last event");
-          } else if (!its.isEmpty()) {
+          Cursor last = its.isEmpty() ? after : its.get(its.size() - 1).cursor();
+          if (!reached.equals(last)) {
+            tell(place, () -> requireErased(place.partition, last, reached));
+          }
+          if (!its.isEmpty()) {
             EventPage page = new EventPage(EventPage.Verdict.HOLDS, its, reached);
             tell(place, () -> checker.onPage(place.partition, null, after, reached, page));
             tell(place, () -> place.reached = reached);

@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import dev.understudy.simulation.operators.ErasingOperator;
 import dev.understudy.emulator.Clock;
 import dev.understudy.emulator.Coverage;
 import dev.understudy.emulator.SeededRandom;
@@ -104,6 +105,9 @@ final class SimulationRun implements Injector.Listener {
     load.callWith(latest.contract());
     if (recovers() || comparesRows()) {
       processObserver.checkers.expectRecoveries();
+    }
+    if (erases()) {
+      processObserver.checkers.expectErasures();
     }
     if (recovers()) {
       load.revise(
@@ -296,6 +300,9 @@ final class SimulationRun implements Injector.Listener {
       archiver = new BackupOperator(world, cluster, processObserver.archive, scenario.fleet());
       archiver.start();
     }
+    if (erases()) {
+      new ErasingOperator(world, cluster, service, scenario.fleet().partitions()).workFor(whole);
+    }
     clients.begin((driver, done) -> driver.run(start, done));
     world.runUntil(
         () -> mustStop() || (clients.areDone() && world.nanos() >= start + whole.toNanos()),
@@ -353,6 +360,12 @@ final class SimulationRun implements Injector.Listener {
 
   private boolean comparesRows() {
     return scenario.settings().flag("compare_rows", false);
+  }
+
+  private boolean erases() {
+    return options.subject.isInbox()
+        && service.usesStore()
+        && scenario.settings().flag("erasures", false);
   }
 
   private boolean recovers() {

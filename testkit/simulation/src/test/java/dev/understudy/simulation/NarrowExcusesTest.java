@@ -41,7 +41,7 @@ class NarrowExcusesTest {
     return scenario;
   }
 
-  private static String lossAt(int second) {
+  static String lossAt(int second) {
     return LOSS.formatted(second, second + 2);
   }
 

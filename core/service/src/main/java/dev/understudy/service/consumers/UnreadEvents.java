@@ -1,5 +1,6 @@
 package dev.understudy.service.consumers;
 
+import dev.understudy.service.events.EventRows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.understudy.api.Cursor;
@@ -52,7 +53,9 @@ public final class UnreadEvents implements EventWriter.Readers {
     String key = new String(keyBytes, UTF_8);
     List<Group> owed =
         groups.stream().filter(group -> group.isOwed(key, event) && isOwnKey.test(key)).toList();
-    if (hasSpace
+    if (owed.isEmpty() || !EventRows.isKept(store, keyBytes, event)) {
+      return true;
+    } else if (hasSpace
         && owed.stream().anyMatch(group -> overdueMillis <= group.row.settings().holdMillis())) {
       return false;
     }

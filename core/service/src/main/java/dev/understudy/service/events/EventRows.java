@@ -1,5 +1,6 @@
 package dev.understudy.service.events;
 
+import dev.understudy.service.rows.SystemRows;
 import dev.understudy.api.Rows;
 import dev.understudy.api.Cursor;
 import dev.understudy.protocol.wire.Codec;
@@ -89,6 +90,11 @@ public final class EventRows {
   /** An erasure deletes it as a row of its own, by which those who hold the key's events notice. */
   public static void deleteHead(Rows ofKey) {
     ofKey.delete(HEAD);
+  }
+
+  /** False for an event that the feed still lists, and whose key has been erased. */
+  public static boolean isKept(SystemRows store, byte[] key, Cursor event) {
+    return store.system(groupOf(key)).get(nameOf(event)) != null;
   }
 
   static Cursor latestIn(byte @Nullable [] headOfKey) {

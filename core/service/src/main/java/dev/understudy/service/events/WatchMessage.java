@@ -45,7 +45,16 @@ public sealed interface WatchMessage {
    */
   record Pushed(
       int partition, @Nullable String key, Cursor previous, Cursor latest, List<StoredEvent> events)
-      implements WatchMessage, AboutPartition {}
+      implements WatchMessage, AboutPartition {
+    /** Says that a key is back at its start. */
+    public static Pushed erasure(int partition, String key) {
+      return new Pushed(partition, key, Cursor.OLDEST, EventRows.START, List.of());
+    }
+
+    public boolean isErasure() {
+      return latest.equals(EventRows.START);
+    }
+  }
 
   /** The term is over, and all that was watched in the partition is forgotten. */
   record Dropped(int partition) implements WatchMessage, AboutPartition {}

@@ -155,6 +155,7 @@ final class PartitionWatchers implements SystemWork {
             return;
           } else if (row == null) {
             runs.remove(owner.key());
+            send(WatchMessage.Pushed.erasure(partition, owner.key()), owner.key().length());
             return;
           }
           latest[0] = EventRows.cursorIn(name);

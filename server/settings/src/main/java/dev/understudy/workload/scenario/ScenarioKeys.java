@@ -193,6 +193,7 @@ final class ScenarioKeys {
           Map.entry("inbox_timers", FLAG),
           Map.entry("inbox_events", FLAG),
           Map.entry("consumers", FLAG),
+          Map.entry("erasures", FLAG),
           Map.entry(
               "inbox_state", choice("inbox_state", new String[] {"store", "own", "key", "heap"})),
           Map.entry("recover", FLAG),

@@ -1,5 +1,6 @@
 package dev.understudy.simulation.check;
 
+import java.util.LinkedHashSet;
 import dev.understudy.api.Cursor;
 import dev.understudy.protocol.Entry;
 import dev.understudy.service.events.EventPage;
@@ -43,6 +44,9 @@ public final class EventsInOrder {
     /** The entry of the present history that has removed it, if one has. */
     long removedIndex = Long.MAX_VALUE;
 
+    /** The same for the erasure of its key. */
+    long erasedIndex = Long.MAX_VALUE;
+
     Committed(StoredEvent event, long index, Cursor previousOfKey, Cursor previous) {
       this.event = event;
       this.index = index;
@@ -66,6 +70,9 @@ public final class EventsInOrder {
     /** Those that were removed in any history. */
     final Set<Cursor> expired = new HashSet<>(0);
 
+    /** Those whose key was erased in any history. */
+    final Set<Cursor> erased = new HashSet<>(0);
+
     /**
      * A recovered history can be read before it has applied an entry, and only that shows its end.
      */
@@ -81,7 +88,19 @@ public final class EventsInOrder {
 
     Cursor latest(@Nullable String key) {
       List<Committed> stream = of(key);
-      return stream.isEmpty() ? EventRows.START : stream.get(stream.size() - 1).event.cursor();
+      Committed last = stream.isEmpty() ? null : stream.get(stream.size() - 1);
+      return last == null || (key != null && last.erasedIndex != Long.MAX_VALUE)
+          ? EventRows.START
+          : last.event.cursor();
+    }
+
+    /** Goes back in the feed from an event while that was erased, but not beyond a cursor. */
+    Cursor passErased(Cursor from, @Nullable Cursor until) {
+      Cursor at = from;
+      while (!at.equals(until) && erased.contains(at) && byCursor.containsKey(at)) {
+        at = byCursor.get(at).previous;
+      }
+      return at;
     }
   }
 
@@ -116,6 +135,7 @@ public final class EventsInOrder {
       group.onForked(partition, index);
     }
     for (Committed each : followed.of(null)) {
+      each.erasedIndex = each.erasedIndex < index ? each.erasedIndex : Long.MAX_VALUE;
       if (each.index >= index) {
         followed.givenUp.add(each.event.cursor());
       } else if (each.removedIndex >= index) {
@@ -129,7 +149,12 @@ public final class EventsInOrder {
   void onGivenUpApplied(int partition, Entry entry) {
     Followed followed = partitions.get(partition);
     if (entry.effect() != null) {
-      read(entry, followed, event -> followed.givenUp.add(event.cursor()), followed.expired::add);
+      read(
+          entry,
+          followed,
+          event -> followed.givenUp.add(event.cursor()),
+          followed.expired::add,
+          key -> followed.of(key).forEach(each -> followed.erased.add(each.event.cursor())));
     }
   }
 
@@ -141,11 +166,29 @@ public final class EventsInOrder {
     }
     List<StoredEvent> emitted = new ArrayList<>();
     List<Cursor> removed = new ArrayList<>();
-    read(entry, followed, emitted::add, removed::add);
-    emitted.forEach(event -> add(partition, entry, event));
+    Set<Cursor> erased = new LinkedHashSet<>();
+    read(
+        entry,
+        followed,
+        event -> {
+          emitted.add(event);
+          add(partition, entry, event);
+        },
+        removed::add,
+        key -> {
+          for (Committed each : followed.of(key)) {
+            each.erasedIndex = Math.min(each.erasedIndex, entry.index());
+            erased.add(each.event.cursor());
+          }
+        });
+    followed.erased.addAll(erased);
+    removed.removeIf(erased::contains);
     removed.forEach(cursor -> expire(partition, entry, cursor, nanos));
     if (group != null) {
+      // An erased event is not lost when its place in the feed expires.
+      removed.removeIf(followed.erased::contains);
       group.onFirstApplied(partition, entry, emitted, removed);
+      erased.forEach(cursor -> group.onHandled(partition, cursor));
     }
     String objection = objectionToEmitted.apply(entry, emitted);
     if (objection != null) {
@@ -154,18 +197,20 @@ public final class EventsInOrder {
   }
 
   private static void read(
-      Entry entry, Followed followed, Consumer<StoredEvent> emitted, Consumer<Cursor> removed) {
+      Entry entry, Followed followed, Consumer<StoredEvent> emitted, Consumer<Cursor> removed, Consumer<String> erased) {
     Changes.forEachRow(
         entry,
         (group, name, row) -> {
           SystemGroups.Space space = SystemGroups.spaceOf(group);
           if (space == SystemGroups.Space.FEED && !EventRows.isEvent(name) && row != null) {
             followed.keepMillis = EventRows.keepMillisIn(row.toBytes());
-          } else if (space == SystemGroups.Space.EVENTS && EventRows.isEvent(name)) {
+          } else if (space == SystemGroups.Space.EVENTS) {
             String key = Objects.requireNonNull(SystemGroups.parse(group)).key();
-            if (row == null) {
+            if (row == null && !EventRows.isEvent(name)) {
+              erased.accept(key);
+            } else if (row == null) {
               removed.accept(EventRows.cursorIn(name));
-            } else {
+            } else if (EventRows.isEvent(name)) {
               emitted.accept(EventRows.eventIn(key, name, row.toBytes()).event());
             }
           }
@@ -240,7 +285,7 @@ public final class EventsInOrder {
           || !Arrays.equals(known.event.value(), event.value())) {
         return "got something else than was emitted at " + event.cursor();
       }
-      Cursor previous = key == null ? known.previous : known.previousOfKey;
+      Cursor previous = key == null ? followed.passErased(known.previous, at) : known.previousOfKey;
       if (!mayFollow(followed, at, previous, owed)) {
         return "got %s after %s, but it follows %s".formatted(event.cursor(), at, previous);
       }
@@ -249,6 +294,7 @@ public final class EventsInOrder {
     boolean missesOne =
         page.events().isEmpty()
             && !followed.mayBeGivenUp(owed)
+            && !followed.erased.contains(owed)
             && !Cursor.OLDEST.equals(after)
             && owed.isAfter(after == null ? page.latest() : after);
     return missesOne ? "was not shown the committed " + owed : null;
@@ -257,7 +303,7 @@ public final class EventsInOrder {
   private static boolean mayFollow(
       Followed followed, @Nullable Cursor at, Cursor previous, Cursor owed) {
     if (at == null) {
-      return followed.mayBeGivenUp(owed) || !owed.isAfter(previous);
+      return followed.mayBeGivenUp(owed) || followed.erased.contains(owed) || !owed.isAfter(previous);
     } else if (at.equals(Cursor.OLDEST)) {
       return previous.equals(EventRows.START) || followed.expired.contains(previous);
     }
@@ -273,7 +319,13 @@ public final class EventsInOrder {
                 .filter(cursor -> after == null || cursor.isAfter(after))
                 .flatMap(cursor -> Stream.ofNullable(followed.byCursor.get(cursor)))
                 .anyMatch(each -> key == null || each.event.key().equals(key));
+    isTrue |= verdict == EventPage.Verdict.LOST && key != null && followed.erased.contains(after);
     return isTrue || followed.mayBeGivenUp(after) ? null : "was wrongly told " + verdict;
+  }
+
+  /** Whether the feed has only erased events behind one cursor, through another. */
+  public boolean areErased(int partition, Cursor after, Cursor through) {
+    return !partitions.get(partition).passErased(through, after).isAfter(after);
   }
 
   /** Whether a partition still has an event from no later than that time. */

@@ -136,6 +136,9 @@ final class ScenarioDraw {
           && new Dice(SeededRandom.mix(seed, 250)).oneIn(2)) {
         draw.set("settings.consumers", true);
       }
+      if (seed > LAST_GUARDED_SEED && new Dice(SeededRandom.mix(seed, 260)).oneIn(3)) {
+        draw.set("settings.erasures", true);
+      }
     }
     if (base == null) {
       draw.sparseNodes(seed);
