@@ -34,7 +34,10 @@ public interface Chat {
   @Write
   void markRead(@Key String user, String group, long id);
 
-  /** Leaves all groups and erases all that the user holds, with her events and timers. Others keep their copies. */
+  /**
+   * Leaves all groups and erases all that the user holds, with her events and timers. Others keep
+   * their copies.
+   */
   @Write
   void deleteAccount(@Key String user);
 

@@ -265,7 +265,10 @@ final class BackupCommands {
           new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16);
       try (Partitions partitions = connect()) {
         Exporter exporter = new Exporter(partitions, out);
-        long rows = key != null ? exporter.exportKey(key) : exporter.export(scratch(), copiesAtOnce(partitions));
+        long rows =
+            key != null
+                ? exporter.exportKey(key)
+                : exporter.export(scratch(), copiesAtOnce(partitions));
         System.err.printf("Exported %,d rows.%n", rows);
         return 0;
       }

@@ -110,7 +110,8 @@ class EraseTest {
     return found;
   }
 
-  private static void awaitHolders(Path place, Predicate<List<String>> areRight) throws IOException {
+  private static void awaitHolders(Path place, Predicate<List<String>> areRight)
+      throws IOException {
     long deadline = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
     for (List<String> found; !areRight.test(found = holders(place.toFile())); ) {
       assertTrue(System.nanoTime() < deadline, found.toString());
@@ -125,7 +126,8 @@ class EraseTest {
   @ParameterizedTest
   @ValueSource(strings = {"disk", "memory"})
   void theBytesLeaveEveryFileButTheBackup(String store) throws Exception {
-    String address = start("--store", store, "--service=Impl", "--classpath", Run.compile(scratch, SOURCE));
+    String address =
+        start("--store", store, "--service=Impl", "--classpath", Run.compile(scratch, SOURCE));
     Path backup = scratch.resolve("backup");
     run("call", "--cluster", address, "note", "ann", SECRET);
     run("call", "--cluster", address, "note", "bob", "harmless");
@@ -161,7 +163,8 @@ class EraseTest {
     awaitHolders(clusters.get(1), EraseTest::areStores);
     Run.start(scratch, "erase", "--cluster", standby, "ann", "--yes").refuses(1, "standby");
 
-    JsonNode report = Run.start(scratch, "erase", "--cluster", source, "ann", "nobody", "--yes", "--json").json();
+    JsonNode report =
+        Run.start(scratch, "erase", "--cluster", source, "ann", "nobody", "--yes", "--json").json();
 
     assertEquals(2, report.at("/keys/0/rows").asInt(), report.toString());
     assertEquals(0, report.at("/keys/1/bytes").asInt(-1), report.toString());

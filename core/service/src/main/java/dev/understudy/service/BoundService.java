@@ -206,7 +206,8 @@ public final class BoundService implements Service {
             store.eraseKey();
             hasErased = true;
           };
-      instances = () -> factory.create(BoundService.this, store, eraser, offered, guard, () -> rules);
+      instances =
+          () -> factory.create(BoundService.this, store, eraser, offered, guard, () -> rules);
       instance = instances.get();
       context = factory.usesContext() ? offered : null;
     }

@@ -1,9 +1,9 @@
 package dev.understudy.service;
 
-import dev.understudy.api.HeapState;
-import dev.understudy.api.Eraser;
 import dev.understudy.api.Codec;
+import dev.understudy.api.Eraser;
 import dev.understudy.api.Events;
+import dev.understudy.api.HeapState;
 import dev.understudy.api.KeepFor;
 import dev.understudy.api.Outbox;
 import dev.understudy.api.Setting;
@@ -116,7 +116,8 @@ final class ServiceFactory {
       return Offers::store;
     } else if (wanted == Eraser.class) {
       if (HeapState.class.isAssignableFrom(type)) {
-        throw mistake("cannot have an Eraser, since nothing tells what in a HeapState belongs to which key. A KeyState can");
+        throw mistake(
+            "cannot have an Eraser, since nothing tells what in a HeapState belongs to which key. A KeyState can");
       }
       return Offers::eraser;
     } else if (wanted == Codec.class

@@ -1,6 +1,5 @@
 package dev.understudy.simulation;
 
-import dev.understudy.simulation.operators.ErasingOperator;
 import dev.understudy.emulator.Clock;
 import dev.understudy.emulator.Coverage;
 import dev.understudy.emulator.SeededRandom;
@@ -24,6 +23,7 @@ import dev.understudy.simulation.faults.Injector;
 import dev.understudy.simulation.faults.ReachabilityTracker;
 import dev.understudy.simulation.faults.Slowdowns;
 import dev.understudy.simulation.operators.BackupOperator;
+import dev.understudy.simulation.operators.ErasingOperator;
 import dev.understudy.simulation.operators.RecoveryOperator;
 import dev.understudy.simulation.operators.RemovalOperator;
 import dev.understudy.simulation.operators.Upgrades;
@@ -105,9 +105,6 @@ final class SimulationRun implements Injector.Listener {
     load.callWith(latest.contract());
     if (recovers() || comparesRows()) {
       processObserver.checkers.expectRecoveries();
-    }
-    if (erases()) {
-      processObserver.checkers.expectErasures();
     }
     if (recovers()) {
       load.revise(

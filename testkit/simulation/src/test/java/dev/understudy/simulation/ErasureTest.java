@@ -22,8 +22,8 @@ import dev.understudy.api.Timers;
 import dev.understudy.api.Write;
 import dev.understudy.client.Client;
 import dev.understudy.client.RequestId;
-import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.wire.Hello;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
 import dev.understudy.service.consumers.ConsumerMessage.Kind;
@@ -87,7 +87,12 @@ class ErasureTest {
     private final Outbox<Diary> outbox;
     private final Clock clock;
 
-    Common(Eraser eraser, Events<String> events, Timers<Diary> timers, Outbox<Diary> outbox, Clock clock) {
+    Common(
+        Eraser eraser,
+        Events<String> events,
+        Timers<Diary> timers,
+        Outbox<Diary> outbox,
+        Clock clock) {
       this.eraser = eraser;
       this.events = events;
       this.timers = timers;
@@ -101,7 +106,8 @@ class ErasureTest {
     public int note(String key, String text, int times) {
       for (int i = 0; i < times; i++) {
         events.emit(text);
-        timers.set(text + add(text), clock.instant().plusSeconds(200), it -> it.note(key, "due", 1));
+        timers.set(
+            text + add(text), clock.instant().plusSeconds(200), it -> it.note(key, "due", 1));
       }
       return count(key);
     }
@@ -131,7 +137,12 @@ class ErasureTest {
   static final class InTables extends Common {
     private final Store store;
 
-    InTables(Store store, Events<String> events, Timers<Diary> timers, Outbox<Diary> outbox, Clock clock) {
+    InTables(
+        Store store,
+        Events<String> events,
+        Timers<Diary> timers,
+        Outbox<Diary> outbox,
+        Clock clock) {
       super(store, events, timers, outbox, clock);
       this.store = store;
     }
@@ -159,7 +170,12 @@ class ErasureTest {
   static final class ByKey extends Common implements KeyState<List<String>> {
     private List<String> notes = new ArrayList<>();
 
-    ByKey(Eraser eraser, Events<String> events, Timers<Diary> timers, Outbox<Diary> outbox, Clock clock) {
+    ByKey(
+        Eraser eraser,
+        Events<String> events,
+        Timers<Diary> timers,
+        Outbox<Diary> outbox,
+        Clock clock) {
       super(eraser, events, timers, outbox, clock);
     }
 
@@ -201,7 +217,7 @@ class ErasureTest {
 
   private void begin(Class<?> kind, boolean onDisks) {
     service = Services.bind(kind);
-    rig = HeapRig.withStore(service, onDisks);
+    rig = onDisks ? HeapRig.onDisks(service, 1) : new HeapRig(service, service);
     started = rig;
   }
 
@@ -252,13 +268,20 @@ class ErasureTest {
   private List<String> keysInFeed(Cursor after) {
     EventPage page = events(null, after);
     assertEquals(EventPage.Verdict.HOLDS, page.verdict());
-    return page.events().stream().map(StoredEvent::key).filter(key -> !key.equals("friend")).toList();
+    return page.events().stream()
+        .map(StoredEvent::key)
+        .filter(key -> !key.equals("friend"))
+        .toList();
   }
 
   @ParameterizedTest
   @CsvSource({
-    "false, true, true", "false, true, false", "false, false, true", "false, false, false",
-    "true, true, true", "true, false, false"
+    "false, true, true",
+    "false, true, false",
+    "false, false, true",
+    "false, false, false",
+    "true, true, true",
+    "true, false, false"
   })
   void allThatTheKeyOwnsGoesAndNothingElse(boolean isByKey, boolean onDisks, boolean isOperator) {
     begin(isByKey ? ByKey.class : InTables.class, onDisks);
@@ -292,7 +315,7 @@ class ErasureTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void noWriteFromBeforeBringsItBackOnAnyPrimary(boolean isOperator) {
-    begin(InTables.class, true);
+    begin(InTables.class, false);
     RequestId answered = rig.newId();
     List<RequestId> delayed = List.of(rig.newId(), rig.newId(), rig.newId());
     assertEquals(1, rig.await(rig.send(answered, "note", "ann", "secret", 1)));
@@ -314,7 +337,6 @@ class ErasureTest {
   @Test
   void writesThatAreOpenTogetherKeepTheirSidesOfTheErasure() {
     begin(InTables.class, false);
-    RequestId earlier = rig.newId();
     List<CompletableFuture<Object>> answers =
         List.of(
             rig.send("note", "ann", "uncommitted", 3),
@@ -322,10 +344,19 @@ class ErasureTest {
             rig.send("note", "ann", "behind", 1));
 
     assertEquals(2, rig.await(answers.get(2)));
-    assertErased(rig.await(rig.send(earlier, "note", "ann", "late", 1)));
     assertEquals(2, events("ann", Cursor.OLDEST).events().size());
     // Two each of tables, timers and events, the count, and the head of the events.
     assertEquals(8, rowsOf("ann").size());
+  }
+
+  @Test
+  void oneCallersIdsOfOneMillisecondKeepTheirOrder() {
+    begin(InTables.class, false);
+    List<RequestId> ids = List.of(rig.newId(), rig.newId(), rig.newId());
+    rig.await(rig.send(ids.get(1), "forget", "ann", "last words", ""));
+
+    assertErased(rig.await(rig.send(ids.get(0), "note", "ann", "earlier", 1)));
+    assertEquals(1, rig.await(rig.send(ids.get(2), "note", "ann", "later", 1)));
   }
 
   @Test
@@ -370,7 +401,12 @@ class ErasureTest {
     newClient()
         .groups()
         .admin
-        .create(GROUP, new GroupSettings(2000, 500, 1000), GroupCommand.Start.OLDEST, created::complete, created::complete);
+        .create(
+            GROUP,
+            new GroupSettings(2000, 500, 1000),
+            GroupCommand.Start.OLDEST,
+            created::complete,
+            created::complete);
     rig.await(created);
     TestConsumer failing = new TestConsumer(newClient(), Kind.HANDLER, service.description());
     failing.fails = event -> true;
@@ -431,7 +467,8 @@ class ErasureTest {
     assertFalse(tryErase("ann"));
     assertEquals(1, events("ann", Cursor.OLDEST).events().size());
     String mistake =
-        assertThrows(IllegalArgumentException.class, () -> Services.bind(OnTheHeap.class)).getMessage();
+        assertThrows(IllegalArgumentException.class, () -> Services.bind(OnTheHeap.class))
+            .getMessage();
     assertTrue(mistake.contains("cannot have an Eraser"), mistake);
   }
 
@@ -440,7 +477,12 @@ class ErasureTest {
     NarrowExcusesTest.assertHolds(
         NarrowExcusesTest.with(
             NarrowExcusesTest.lossAt(3),
-            "erasures", "recover", "backup", "inbox_timers", "inbox_events", "consumers"),
+            "erasures",
+            "recover",
+            "backup",
+            "inbox_timers",
+            "inbox_events",
+            "consumers"),
         "a key is erased",
         "an operator recovers a partition");
   }

@@ -1,9 +1,9 @@
 package dev.understudy.service.consumers;
 
-import dev.understudy.service.events.EventRows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.understudy.api.Cursor;
+import dev.understudy.service.events.EventRows;
 import dev.understudy.service.events.EventWriter;
 import dev.understudy.service.rows.SystemRows;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package dev.understudy.service.erasure;
 
 import dev.understudy.api.Rows;
+import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Codec;
-import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.wire.Records;
 import dev.understudy.service.rows.SystemGroups;
 import dev.understudy.service.rows.SystemRows;

@@ -51,7 +51,8 @@ public final class KeyRows {
     }
     List<byte[]> unowned = store.groupNames(new byte[0], MOST_UNOWNED);
     return unowned.size() >= MOST_UNOWNED
-            || unowned.stream().anyMatch(name -> SystemGroups.spaceOf(name) == null && hasRows(name))
+            || unowned.stream()
+                .anyMatch(name -> SystemGroups.spaceOf(name) == null && hasRows(name))
         ? schema.sharedRowsComplaint()
         : null;
   }
@@ -78,8 +79,8 @@ public final class KeyRows {
   }
 
   /**
-   * Removes it all and returns true, unless that takes more than about so many bytes of changes. The
-   * feed keeps the events' cursors until they expire, so that its readers can go on from them.
+   * Removes it all and returns true, unless that takes more than about so many bytes of changes.
+   * The feed keeps the events' cursors until they expire, so that its readers can go on from them.
    */
   public boolean erase(long enoughBytes) {
     NavigableSet<byte[]> groups = groups();

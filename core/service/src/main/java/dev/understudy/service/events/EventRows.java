@@ -1,12 +1,12 @@
 package dev.understudy.service.events;
 
-import dev.understudy.service.rows.SystemRows;
-import dev.understudy.api.Rows;
 import dev.understudy.api.Cursor;
+import dev.understudy.api.Rows;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Records;
 import dev.understudy.service.rows.DueIndex;
 import dev.understudy.service.rows.SystemGroups;
+import dev.understudy.service.rows.SystemRows;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;

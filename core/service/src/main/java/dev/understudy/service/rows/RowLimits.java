@@ -1,7 +1,7 @@
 package dev.understudy.service.rows;
 
-import java.util.Arrays;
 import dev.understudy.service.CutShort;
+import java.util.Arrays;
 
 /** What a store takes, on a node as in the model that checks it. */
 public final class RowLimits {

@@ -106,8 +106,8 @@ public final class SystemGroups {
   }
 
   /**
-   * Whether the name in that part of an array starts with what {@link #prefixOf} gave. An empty prefix
-   * stands for all groups that are of no key.
+   * Whether the name in that part of an array starts with what {@link #prefixOf} gave. An empty
+   * prefix stands for all groups that are of no key.
    */
   public static boolean isUnder(byte[] prefix, byte[] bytes, int offset, int length) {
     return isOfKey(bytes, offset, length)

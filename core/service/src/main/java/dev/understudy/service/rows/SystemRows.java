@@ -1,7 +1,7 @@
 package dev.understudy.service.rows;
 
-import java.util.List;
 import dev.understudy.api.Rows;
+import java.util.List;
 
 /** A partition's {@link SystemGroups}. */
 public interface SystemRows {

@@ -1,8 +1,5 @@
 package dev.understudy.node.calls;
 
-import dev.understudy.protocol.wire.Levels;
-import dev.understudy.state.machine.EraseKey;
-import dev.understudy.state.machine.ReadKey;
 import dev.understudy.node.replica.Caller;
 import dev.understudy.node.replica.Replicas;
 import dev.understudy.protocol.CallMessage;
@@ -10,16 +7,19 @@ import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.consumers.GroupCommand;
 import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.CheckStates;
+import dev.understudy.state.machine.EraseKey;
 import dev.understudy.state.machine.ListFailed;
 import dev.understudy.state.machine.ListJobFailures;
 import dev.understudy.state.machine.ListPutOff;
 import dev.understudy.state.machine.MarkJob;
 import dev.understudy.state.machine.ReadJob;
+import dev.understudy.state.machine.ReadKey;
 import dev.understudy.state.machine.ResolveFailed;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.ResumeTimers;

@@ -1,13 +1,10 @@
 package dev.understudy.state.calls;
 
-import dev.understudy.protocol.wire.Levels;
-import dev.understudy.service.erasure.KeyRows;
-import dev.understudy.service.erasure.Erasure;
-import dev.understudy.service.Misuse;
-import java.nio.charset.StandardCharsets;
 import dev.understudy.api.Rows;
 import dev.understudy.api.ServiceException;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.wire.Levels;
+import dev.understudy.service.Misuse;
 import dev.understudy.service.NamedService;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
@@ -15,6 +12,8 @@ import dev.understudy.service.VersionGap;
 import dev.understudy.service.Versions;
 import dev.understudy.service.call.CallPeek;
 import dev.understudy.service.call.DroppedResults;
+import dev.understudy.service.erasure.Erasure;
+import dev.understudy.service.erasure.KeyRows;
 import dev.understudy.service.schema.Schema;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.mail.Marks;
@@ -24,6 +23,7 @@ import dev.understudy.state.saved.HeapMachine;
 import dev.understudy.state.saved.KeyMachine;
 import dev.understudy.state.saved.Saving;
 import dev.understudy.state.work.Invocation;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -252,7 +252,8 @@ final class Instance {
     @Override
     public void eraseKey() {
       if (shared.host.events().level() < Levels.THIRD) {
-        throw call().failWith(new VersionGap("would erase its key, which waits for feature level 3"));
+        throw call()
+            .failWith(new VersionGap("would erase its key, which waits for feature level 3"));
       }
       KeyRows owned = new KeyRows(store, schema(), new String(key(), StandardCharsets.UTF_8));
       String objection = owned.objection();

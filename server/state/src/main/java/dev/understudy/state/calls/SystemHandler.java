@@ -1,14 +1,13 @@
 package dev.understudy.state.calls;
 
-import dev.understudy.service.schema.Schema;
-import dev.understudy.state.machine.EraseKey;
-import dev.understudy.state.machine.ReadKey;
 import dev.understudy.protocol.Effect;
 import dev.understudy.service.rows.KeyedStore;
 import dev.understudy.service.rows.SystemRows;
+import dev.understudy.service.schema.Schema;
 import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.CheckStates;
 import dev.understudy.state.machine.Deliver;
+import dev.understudy.state.machine.EraseKey;
 import dev.understudy.state.machine.ExpireEvents;
 import dev.understudy.state.machine.Fire;
 import dev.understudy.state.machine.ListBacklogs;
@@ -25,6 +24,7 @@ import dev.understudy.state.machine.MirrorStep;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.PutOff;
 import dev.understudy.state.machine.ReadJob;
+import dev.understudy.state.machine.ReadKey;
 import dev.understudy.state.machine.ReadOwed;
 import dev.understudy.state.machine.ReadStaged;
 import dev.understudy.state.machine.ResolveFailed;

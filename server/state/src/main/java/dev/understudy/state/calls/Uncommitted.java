@@ -1,7 +1,5 @@
 package dev.understudy.state.calls;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.rows.Changes;
@@ -9,7 +7,9 @@ import dev.understudy.state.rows.Groups;
 import dev.understudy.state.rows.Layer;
 import dev.understudy.state.rows.LayeredRows;
 import dev.understudy.state.rows.Slot;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -51,8 +51,8 @@ public interface Engine {
   default void giveBackSpace() {}
 
   /**
-   * From now on it clears its files of the rows that are deleted, within about that time. The log has
-   * each change saved within a third of it.
+   * From now on it clears its files of the rows that are deleted, within about that time. The log
+   * has each change saved within a third of it.
    */
   default void purgeWithin(long ageNanos) {}
 

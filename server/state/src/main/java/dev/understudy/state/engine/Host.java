@@ -1,9 +1,9 @@
 package dev.understudy.state.engine;
 
-import dev.understudy.protocol.wire.Levels;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Role;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.Service;
 import dev.understudy.service.Versions;
 import dev.understudy.service.schema.CodeHistory;

@@ -9,7 +9,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 
 /**
- * An operator erases a key. Unless the result {@link #isDone}, the key must be read and erased again.
+ * An operator erases a key. Unless the result {@link #isDone}, the key must be read and erased
+ * again.
  *
  * @param erasures as {@link ReadKey} gave it. So a copy of this command that was delayed on its way
  *     cannot erase what has been written since.

@@ -6,7 +6,8 @@ import dev.understudy.service.rows.RowLimits;
 import dev.understudy.service.rows.SystemGroups;
 
 /**
- * A visit to a key that may have been erased since it was listed. If the one that was seen is empty, the key is passed over and noted for a second listing.
+ * A visit to a key that may have been erased since it was listed. If the one that was seen is
+ * empty, the key is passed over and noted for a second listing.
  */
 public record VisitIfThere(Visit visit, byte[] group) implements SystemCommand {
   private static final byte[] LAST_ROW = RowLimits.lastKey();

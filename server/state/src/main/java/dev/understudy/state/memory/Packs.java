@@ -272,7 +272,11 @@ final class Packs {
     long most = 0;
     long total = 0;
     for (Pack pack : inUse) {
-      if (pack.isPurged && pack.hasHead() && pack.users == 0 && !pack.unreadable && pack.hasGaps()) {
+      if (pack.isPurged
+          && pack.hasHead()
+          && pack.users == 0
+          && !pack.unreadable
+          && pack.hasGaps()) {
         return pack;
       }
       long current = pack.currentBytes;

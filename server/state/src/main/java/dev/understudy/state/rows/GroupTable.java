@@ -2,6 +2,7 @@ package dev.understudy.state.rows;
 
 import dev.understudy.api.Rows;
 import dev.understudy.api.Text;
+import dev.understudy.service.rows.SystemGroups;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -51,12 +52,14 @@ public final class GroupTable implements Groups {
     return new Group(name);
   }
 
-  /** It looks at every group, since an index would cost each write more than it saves here. */
+  /** It goes through all hashes, and opens only the groups that have the prefix's tag. */
   @Override
   public List<byte[]> names(byte[] prefix, int limit) {
     List<byte[]> names = new ArrayList<>();
+    int tag = tagOf(prefix);
     for (int slot = 0; slot < slots.length && names.size() < limit; slot++) {
-      Object group = slots[slot];
+      Object group =
+          (tag == 0 ? hashes[slot] >= 0 : hashes[slot] >>> 24 == tag) ? slots[slot] : null;
       if (group != null && PagedGroup.page(group, 0).isUnder(prefix)) {
         names.add(PagedGroup.page(group, 0).name());
       }
@@ -208,7 +211,16 @@ public final class GroupTable implements Groups {
     for (int at = Long.BYTES; at < name.length; at += Long.BYTES) {
       hash = mix(hash, Words.get(name, Math.min(at, name.length - Long.BYTES)));
     }
-    return (int) ((hash * 0xBF58476D1CE4E5B9L) >>> 32);
+    int bits = (int) ((hash * 0xBF58476D1CE4E5B9L) >>> 32);
+    int tag = tagOf(name);
+    return tag == 0 ? bits & Integer.MAX_VALUE : (bits & 0xFFFFFF) | tag << 24;
+  }
+
+  /** The top byte of the hash of each of a key's groups, or 0 for a group of no key. */
+  private static int tagOf(byte[] name) {
+    return SystemGroups.isOfKey(name, 0, name.length)
+        ? 0x80 | (name[SystemGroups.THROUGH_HASH_BYTES - 1] & 0x7F)
+        : 0;
   }
 
   private static long mix(long hash, long word) {

@@ -1,7 +1,7 @@
 package dev.understudy.state.rows;
 
-import java.util.List;
 import dev.understudy.api.Rows;
+import java.util.List;
 
 /** Groups of ordered rows by encoded name, without the checks that a service needs. */
 public interface Groups {

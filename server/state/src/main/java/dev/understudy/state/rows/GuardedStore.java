@@ -1,6 +1,5 @@
 package dev.understudy.state.rows;
 
-import java.util.List;
 import dev.understudy.api.Rows;
 import dev.understudy.api.Store;
 import dev.understudy.api.Text;
@@ -9,6 +8,7 @@ import dev.understudy.service.encoding.Names;
 import dev.understudy.service.rows.KeyedStore;
 import dev.understudy.service.rows.RowLimits;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Store} that a service sees. Its rules are here, so that all stores share them. */

@@ -1,6 +1,5 @@
 package dev.understudy.state.saved;
 
-import dev.understudy.state.rows.GuardedStore;
 import dev.understudy.api.Rows;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
@@ -8,6 +7,7 @@ import dev.understudy.service.rows.RowLimits;
 import dev.understudy.service.rows.SystemGroups;
 import dev.understudy.service.saved.StateCheck;
 import dev.understudy.state.rows.Groups;
+import dev.understudy.state.rows.GuardedStore;
 import dev.understudy.state.work.Invocation.Breach;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An operator's erasure leaves its key no row and no due work, takes effect once, and no write from
- * before it changes the key again. This replays the log, and so relies on no store's list of groups.
+ * before it changes the key again. This replays the log, and so relies on no store's list of
+ * groups.
  */
 public final class ErasedForGood {
   public static final String RULE = "erasure";
@@ -54,7 +55,9 @@ public final class ErasedForGood {
             String key = ownerOf(group);
             if (key != null) {
               changed.add(key);
-              groupsByKey.computeIfAbsent(key, first -> new HashSet<>()).add(ByteBuffer.wrap(group));
+              groupsByKey
+                  .computeIfAbsent(key, first -> new HashSet<>())
+                  .add(ByteBuffer.wrap(group));
             }
             return rows.rows(group);
           });

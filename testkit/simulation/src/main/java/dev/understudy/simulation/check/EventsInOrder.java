@@ -1,6 +1,5 @@
 package dev.understudy.simulation.check;
 
-import java.util.LinkedHashSet;
 import dev.understudy.api.Cursor;
 import dev.understudy.protocol.Entry;
 import dev.understudy.service.events.EventPage;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -197,7 +197,11 @@ public final class EventsInOrder {
   }
 
   private static void read(
-      Entry entry, Followed followed, Consumer<StoredEvent> emitted, Consumer<Cursor> removed, Consumer<String> erased) {
+      Entry entry,
+      Followed followed,
+      Consumer<StoredEvent> emitted,
+      Consumer<Cursor> removed,
+      Consumer<String> erased) {
     Changes.forEachRow(
         entry,
         (group, name, row) -> {
@@ -303,7 +307,9 @@ public final class EventsInOrder {
   private static boolean mayFollow(
       Followed followed, @Nullable Cursor at, Cursor previous, Cursor owed) {
     if (at == null) {
-      return followed.mayBeGivenUp(owed) || followed.erased.contains(owed) || !owed.isAfter(previous);
+      return followed.mayBeGivenUp(owed)
+          || followed.erased.contains(owed)
+          || !owed.isAfter(previous);
     } else if (at.equals(Cursor.OLDEST)) {
       return previous.equals(EventRows.START) || followed.expired.contains(previous);
     }

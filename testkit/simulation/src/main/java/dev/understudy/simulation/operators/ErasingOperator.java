@@ -6,6 +6,7 @@ import dev.understudy.client.RequestId;
 import dev.understudy.emulator.World;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.call.TypedMethod;
@@ -15,7 +16,6 @@ import dev.understudy.state.machine.ReadKey;
 import dev.understudy.state.reach.Primaries;
 import java.time.Duration;
 import java.util.stream.IntStream;
-import dev.understudy.protocol.Partitioning;
 
 /**
  * Fills inboxes that the workload does not use and erases them, from a machine that never fails. It
@@ -105,7 +105,8 @@ public final class ErasingOperator {
 
     private void soon(Runnable step) {
       if (env.nanos() < endNanos) {
-        env.schedule(env.random().nextBoolean() ? 0 : env.random().nextLong(LONGEST_PAUSE_NANOS), step);
+        env.schedule(
+            env.random().nextBoolean() ? 0 : env.random().nextLong(LONGEST_PAUSE_NANOS), step);
       }
     }
   }

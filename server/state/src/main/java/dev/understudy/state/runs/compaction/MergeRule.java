@@ -1,8 +1,8 @@
 package dev.understudy.state.runs.compaction;
 
-import java.util.concurrent.TimeUnit;
 import dev.understudy.state.runs.file.Run;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Says how many of a partition's newest runs are to become one. A run is rewritten once those on it

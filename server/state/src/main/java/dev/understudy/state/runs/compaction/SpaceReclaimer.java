@@ -1,6 +1,5 @@
 package dev.understudy.state.runs.compaction;
 
-import java.util.function.Consumer;
 import dev.understudy.env.Environment;
 import dev.understudy.env.SlicedWalk;
 import dev.understudy.env.Space;
@@ -10,6 +9,7 @@ import dev.understudy.state.runs.file.Run;
 import dev.understudy.state.runs.file.RunFile;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,7 +89,8 @@ public final class SpaceReclaimer {
 
   private static void doomIfChanged(RunState state) {
     List<Run> runs = state.stored().runs();
-    runs.forEach(run -> run.file.isDoomed |= runs.size() > 1 || run.file.liveBytes < run.file.length);
+    runs.forEach(
+        run -> run.file.isDoomed |= runs.size() > 1 || run.file.liveBytes < run.file.length);
   }
 
   /** Space is wanted now. */

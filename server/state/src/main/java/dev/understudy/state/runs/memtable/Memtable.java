@@ -1,11 +1,11 @@
 package dev.understudy.state.runs.memtable;
 
-import java.util.function.Consumer;
 import dev.understudy.api.Text;
 import dev.understudy.state.runs.block.Item;
 import dev.understudy.state.runs.block.KeyBound;
 import dev.understudy.state.runs.block.LayerCursor;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
