@@ -99,6 +99,7 @@ One file for each design decision: the problem, the options tried with their num
 - [One exact rule for `save` and `load`](exact-save-and-load.md)
 - [One write path](one-write-path.md)
 - [Events, cursors and watches](events-and-watches.md)
+- [Consumer groups](consumer-groups.md)
 - [Messages between keys](messages.md)
 - [Rows cached by group, outside the heap](row-cache.md)
 - [A disk store of our own](store-of-runs.md)

@@ -5,6 +5,7 @@ import dev.understudy.cli.options.OutputOptions;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.process.support.Json;
+import dev.understudy.protocol.GroupLag;
 import dev.understudy.protocol.KeyLoad;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Rack;
@@ -117,6 +118,7 @@ final class StatusCommand implements Callable<Integer> {
     fields.put("calls_put_off", status.laterCalls().putOff());
     fields.put("calls_failed", status.laterCalls().failed());
     fields.put("timers_paused", status.laterCalls().pausedPartitions());
+    fields.put("consumers", consumers(status));
     fields.put("alone", status.alone());
     fields.put("nodes", status.nodes());
     fields.put("nodes_up", status.nodesUp());
@@ -136,6 +138,16 @@ final class StatusCommand implements Callable<Integer> {
     return fields;
   }
 
+  private static Map<String, ConsumerGroup> consumers(Status status) {
+    Map<String, ConsumerGroup> groups = new LinkedHashMap<>();
+    for (GroupLag each : status.laterCalls().groups()) {
+      groups.put(each.group(), new ConsumerGroup(each.lagMillis(), each.failed(), each.dropped()));
+    }
+    return groups;
+  }
+
+  private record ConsumerGroup(long lagMs, long failed, long dropped) {}
+
   private static void print(Status status, @Nullable PartitionStatus partition) {
     System.out.printf(
         "Cluster %016x, led by manager:%d, at feature level %d%n",
@@ -147,6 +159,12 @@ final class StatusCommand implements Callable<Integer> {
     if (status.standby().following() > 0) {
       System.out.printf("A standby, %,d ms behind its source%n", status.standby().lagMillis());
     }
+    consumers(status)
+        .forEach(
+            (name, group) ->
+                System.out.printf(
+                    "Consumer group %s: %,d ms behind, %,d events set aside, %,d expired unread%n",
+                    name, group.lagMs, group.failed, group.dropped));
     status.warnings().forEach(warning -> System.out.println("WARNING: " + warning));
     for (ManagerStatus manager : status.managers()) {
       if (!manager.reachable() || !manager.voter()) {

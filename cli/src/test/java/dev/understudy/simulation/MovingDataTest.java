@@ -26,6 +26,7 @@ import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,14 +43,18 @@ class MovingDataTest {
   /** A cluster with one wrong clock keeps the time to within this. */
   private static final long SKEW_MILLIS = 50;
 
+  /** Planted bugs rely on what these stand for. */
+  private static final long LAST_SEED_WITHOUT_CONSUMERS = 16;
+
   @TempDir private Path directory;
   private TwoRegions regions;
   private Random random;
   private TokenUsers users;
   private TokenJob job;
+  private @Nullable TokenConsumers consumers;
 
   static LongStream seeds() {
-    return LongStream.rangeClosed(Long.getLong("moving.from", 1), Long.getLong("moving.to", 16));
+    return LongStream.rangeClosed(Long.getLong("moving.from", 1), Long.getLong("moving.to", 20));
   }
 
   private void begin(long seed) {
@@ -58,10 +63,18 @@ class MovingDataTest {
     regions.world.takeRareBranches(random.nextBoolean());
     users = new TokenUsers(regions);
     job = new TokenJob(regions);
+    consumers = seed > LAST_SEED_WITHOUT_CONSUMERS ? new TokenConsumers(regions) : null;
     for (TwoRegions.Region region : List.of(regions.source, regions.standby)) {
       perhapsSetWrong(region.cluster.nodes.get(random.nextInt(3)).loops.get(0));
     }
     runUpTo(6000);
+  }
+
+  private void finishAndCheck(TokenConsumers.Move move) {
+    job.finishAndCheck(users);
+    if (consumers != null) {
+      consumers.finishAndCheck(users, move);
+    }
   }
 
   @AfterEach
@@ -187,7 +200,7 @@ class MovingDataTest {
     assertTrue(
         isClockWrong || restore.throughMillis() >= askedMillis - SKEW_MILLIS,
         "seed " + seed + ": it falls short by " + (askedMillis - restore.throughMillis()));
-    job.finishAndCheck(users);
+    finishAndCheck(TokenConsumers.Move.RESTORE);
   }
 
   /** Writes each partition's commands in their order. */
@@ -244,7 +257,7 @@ class MovingDataTest {
     } else {
       users.assertNothingLost();
     }
-    job.finishAndCheck(users);
+    finishAndCheck(TokenConsumers.Move.PLANNED);
   }
 
   @ParameterizedTest
@@ -268,6 +281,6 @@ class MovingDataTest {
     users.stop();
     users.assertRetriesRunNothing();
     users.assertLostOnly(stakes, toldMillis);
-    job.finishAndCheck(users);
+    finishAndCheck(TokenConsumers.Move.FORCED);
   }
 }

@@ -1,0 +1,84 @@
+package dev.understudy.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.client.Client;
+import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.Partitioning;
+import dev.understudy.protocol.operations.OperatorMessage.AskPartition;
+import dev.understudy.protocol.operations.OperatorMessage.PartitionStatus;
+import dev.understudy.service.consumers.ConsumerMessage.Kind;
+import dev.understudy.service.consumers.ConsumerMessage.Loss;
+import dev.understudy.service.consumers.GroupCommand;
+import dev.understudy.service.consumers.GroupSettings;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ConsumersAfterARecoveryTest {
+  private static final int PARTITIONS = 8;
+
+  /** It draws four nodes, so that one partition can outlive another. */
+  private static final long SEED = 4;
+
+  private static Set<Integer> membersOf(TwoRegions.Region region, int partition) {
+    PartitionStatus status = region.ask(new AskPartition(partition), PartitionStatus.class);
+    Set<Integer> members = new TreeSet<>(status.backups());
+    members.add(status.primary());
+    return members;
+  }
+
+  private static void addToEachKey(TwoRegions regions, Client client, long token) {
+    for (int key = 0; key < Tokens.KEYS; key++) {
+      byte[] add = TwoRegions.SERVICE.contract().method("add").encode(key, token, "");
+      client.write("" + key, add, (outcome, body) -> {});
+    }
+    regions.run(ofSeconds(10));
+  }
+
+  @Test
+  void aGroupIsToldOnceOfEachEmptiedPartitionAndGoesOnThere() {
+    try (TwoRegions regions = new TwoRegions(SEED, PARTITIONS, 1)) {
+      TwoRegions.Region source = regions.source;
+      Client client = regions.clientOf(source);
+      client
+          .groups()
+          .admin
+          .create(
+              TestConsumer.GROUP,
+              GroupSettings.DEFAULTS,
+              GroupCommand.Start.OLDEST,
+              isNew -> {},
+              reason -> {});
+      addToEachKey(regions, client, 1);
+      TestConsumer consumer =
+          new TestConsumer(client, Kind.HANDLER, TwoRegions.SERVICE.description());
+      regions.run(ofSeconds(2));
+
+      Set<Integer> atHome =
+          membersOf(source, Partitioning.partitionOf(TestConsumer.GROUP, PARTITIONS));
+      int doomed =
+          IntStream.range(0, PARTITIONS)
+              .filter(each -> !membersOf(source, each).equals(atHome))
+              .findFirst()
+              .orElseThrow();
+      List<Integer> emptied = source.loseMembers(doomed);
+      source.recover(emptied);
+      addToEachKey(regions, client, 2);
+      source.primaryOf(doomed).hold(Machine::kill);
+      addToEachKey(regions, client, 3);
+
+      List<Loss> losses =
+          consumer.losses.stream().flatMap(each -> each.partitions().stream()).toList();
+      assertTrue(losses.stream().allMatch(Loss::tookBack));
+      assertEquals(emptied, losses.stream().map(Loss::partition).sorted().toList());
+      for (int key = 0; key < Tokens.KEYS; key++) {
+        assertEquals(List.of(1L, 2L, 3L), consumer.valuesOf("" + key));
+      }
+    }
+  }
+}
