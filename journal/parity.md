@@ -14,6 +14,6 @@ Each 256 KiB of a file have one sector of parity and a checksum. The parity give
 
 A restored sector is kept on the heap and read in place of the bad one, until merges have emptied the file. Nothing is written into a file that has failed. A restart before then finds and restores the sector again.
 
-A replica with a whole peer still gives way to a copy at once. Parity is tried a second after the damage is found, or six after a failed read.
+A primary with a whole member still gives way to a copy at once, and [a backup does not](bugs/two-mendable-copies-give-each-other-up.md). Parity is tried a second after the damage is found, or six after a failed read.
 
 **Cost.** 1.6% more disk and writing, and twice the files. A file under 4 KiB doubles. Only the parity of 4 MiB or more is synced, so a power loss can leave a small file that was just written without any. Files of earlier releases have none until they are merged. The cost in time was not measured.

@@ -70,6 +70,7 @@ Three of my guesses were wrong:
 | `decisions=3 faults=0` | 8 M | Holds |
 | `partitions=3 streams=2 decisions=1 faults=1` | 10 M | Holds |
 | `members=1 decisions=2 faults=2` | 141 M | Holds |
+| `plan=regroup,rebuild,recover,rebuild` | 55 M | Holds |
 
 It has two nodes and one write, and takes a takeover and a change of members as one step each. It leaves out leases, and two streams with one number. That can still come of a rebuild that wrote a node off:
 a node that is sent a number which it stores with another `born` keeps its copy and raises the alarm of rule 7, and a rebuild ignores the older of the two.

@@ -38,13 +38,11 @@ class DamagedRowsTest {
 
   /** Each user's message is in the stores' files, and in no log or cache. */
   private static Story storyWithColdRows() {
-    return storyWithColdRows(1);
+    return storyWithColdRows("settings.min_copies", 1);
   }
 
-  private static Story storyWithColdRows(int minCopies) {
-    Story story =
-        Story.withSmallLog(
-            1, "disk", "2KB", "settings.log_bytes", "64KB", "settings.min_copies", minCopies);
+  private static Story storyWithColdRows(String key, Object value) {
+    Story story = Story.withSmallLog(1, "disk", "2KB", "settings.log_bytes", "64KB", key, value);
     USERS.forEach(user -> story.client.send("append", user, bodyOf(user)).result());
     appendMany(story, 100);
     story.run(ofSeconds(70));
@@ -164,7 +162,7 @@ class DamagedRowsTest {
 
   @Test
   void noCallIsDroppedOnceASoundMemberIsBack() {
-    try (Story story = storyWithColdRows(2)) {
+    try (Story story = storyWithColdRows("settings.min_copies", 2)) {
       List<Integer> others = story.backups();
       spoil(story, story.primary(), HIT, false);
       others.forEach(node -> story.stop(node, Machine::kill));
@@ -270,6 +268,26 @@ class DamagedRowsTest {
   void twoCopiesThatAreDamagedInDifferentRowsMakeAWholeOne() {
     try (Story story = storyWithNoSoundCopy(true)) {
       story.awaitWhole(3);
+      USERS.forEach(user -> assertServed(story, user));
+    }
+  }
+
+  /** They start together, and so check their files together, each before it hears of the other. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void twoCopiesThatMeetTheirDamageAtOnceDoNotGiveEachOtherUp(int dead) {
+    try (Story story = storyWithColdRows("fleet.latency", "40ms")) {
+      story.stop(dead, Machine::kill);
+      story.client.append("on two");
+      List<Integer> left = NODES.stream().filter(node -> node != dead).toList();
+      left.forEach(node -> story.stop(node, Machine::kill));
+      left.forEach(node -> spoilSector(story, node, HIT, false));
+      left.forEach(story::start);
+
+      story.run(ofSeconds(125));
+
+      assertEquals(2, story.count(ALARM));
+      story.client.append("mended");
       USERS.forEach(user -> assertServed(story, user));
     }
   }

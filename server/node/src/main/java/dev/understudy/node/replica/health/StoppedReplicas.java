@@ -2,7 +2,6 @@ package dev.understudy.node.replica.health;
 
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
-import dev.understudy.node.replica.protocol.Backup;
 import dev.understudy.node.replica.protocol.Primary;
 import dev.understudy.node.replica.protocol.Replica;
 import dev.understudy.node.replica.protocol.ReplicaHost;
@@ -23,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  * copy, and takes the primary's state. It gives nothing up first, so no data is lost even if all
  * replicas stop.
  *
- * <p>A state that has lost only some rows serves the others for as long as no peer has a whole one.
- * Then it is shelved, and the replica joins anew. One that merely cannot read them stays a member
- * until its copy is here. A primary with no whole peer fetches just its lost rows.
+ * <p>A primary that has lost only some rows serves the others for as long as no member is whole,
+ * and fetches just those. Otherwise it shelves its state, and joins anew. A backup stays a member
+ * until its copy is here, as does any replica that merely cannot read its rows.
  */
 public final class StoppedReplicas {
   /** Many stops end by themselves, as when the managers name a version. */
@@ -71,7 +70,7 @@ public final class StoppedReplicas {
   public void review(Replica replica) {
     Case known = cases.isEmpty() ? null : cases.get(replica.partition);
     Stop stop = of(replica);
-    if (stop != null && stop.extent() == Stop.Extent.PART && hasAWholePeer(replica)) {
+    if (stop != null && stop.extent() == Stop.Extent.PART && leadsAWholeMember(replica)) {
       replica.state.shelveState();
       replica.onDamaged();
       stop = null;
@@ -92,15 +91,10 @@ public final class StoppedReplicas {
     }
   }
 
-  private static boolean hasAWholePeer(Replica replica) {
+  /** What a peer has said may be outdated, so if backups gave way too, all could at once. */
+  private static boolean leadsAWholeMember(Replica replica) {
     Primary primary = replica.primary();
-    if (primary != null) {
-      return primary.stoppedPrimaryHandover.wholeMember() != null;
-    }
-    Backup backup = replica.backup();
-    return backup != null
-        && backup.link.isUp()
-        && replica.config().isComplete(replica.config().primary().node());
+    return primary != null && primary.stoppedPrimaryHandover.wholeMember() != null;
   }
 
   public void onTick(long nowNanos) {
