@@ -510,7 +510,7 @@ class StandbyClaimsTest {
     try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
       regions.finish(regions.enlist(false));
       regions.cutRegions();
-      setClocks(regions, regions.standby, ofSeconds(60));
+      setClocks(regions, regions.standby, Duration.ofMinutes(1));
 
       assertFalse(regions.standby.status().standby().isKnownInStep());
       assertEquals(60_000, (double) regions.standby.status().standby().aheadMillis(), 1000);
@@ -520,7 +520,7 @@ class StandbyClaimsTest {
   @Test
   void norAfterARestartWithoutTheSourceAndItsTimersThenWaitForTheOperator() {
     try (TwoRegions regions = new TwoRegions(1, 2, 1)) {
-      setClocks(regions, regions.standby, ofSeconds(60));
+      setClocks(regions, regions.standby, Duration.ofMinutes(1));
       regions.finish(regions.enlist(false));
       int key = keyIn(0);
       call(regions, regions.clientOf(regions.source), "add", key, 8L, "");
