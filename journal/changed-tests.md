@@ -639,3 +639,36 @@ Judged by reading, up to c17a9a22, by one that wrote none of them. Nothing was r
 | One recorder serves three rigs; the callers' rig gains TLS; `StubCluster` gains events; helpers move | **As strict.** No assertion or limit changes. |
 | Two new scripts join `checks/bugs/open` | **Open bugs.** Neither replaces a passing test. |
 | `DamagedRowsTest`, `DetoursTest` and all other changes | **Stricter.** They add cases or checks, or remove marks. The log's limit of 300,000 bytes stays, and two scripts leave `checks/bugs/open` unchanged. |
+
+## A review of the changes since 0.6
+
+Judged by reading the differences, up to 3b826f8c, by one that wrote none of them. It covers the renaming, the gateway, `save` and `load`, stopped calls and the standby's clocks. Only what it mended was run.
+
+### Looser, and mended
+
+| Change | Verdict |
+|---|---|
+| `CurrentBatchTest` replaced `FeedOffersTest` | The three ways of waiting that used to drop a batch, one of them marked, had no successor. They are now among its ways, and pass. |
+| `switch-after-a-joint-upgrade-erases-values` and `restore-or-switch-turns-off-the-check-of-load` force a switch if the planned one is refused | A `promote` that failed for any other reason left the standby closed, where nothing can be erased. Both now demand the refusal. |
+| `LossyLoadTest.norDoesOneThatMeansNoHarmAndItsStateCanStillBeRead` | It did not ask that the dropped write be absent. It does now, but for the version whose `load` adds the same note. |
+
+### Looser, because a promise is narrower
+
+| Change | Verdict |
+|---|---|
+| `OnceAndInOrder` no longer forbids a write behind an expired one, unless it names its predecessor. The cases by date left `WriteOrderTest`, with `IdRanksTest` and `KeyDatesTest`. | **Right.** They tested the guess by dates, which is deleted, and a write that states no order is now refused. A refusal needs a better reason than before, and `libraries-keep-the-order` allows none. |
+| The scripts' rigs start gateways with `--allow-unordered-writes` | **Right, but** few real-process scripts now meet the default. `GatewayRestartTest` and the emulated gateway do. |
+| `HarmfulCallTest` lost its two tests of a static cache that fills the heap | **A weaker promise,** with an upgrade step. Nothing empties such a cache now. |
+| Tests that a listed hash table, a noted time or a filled field passes now expect a dropped write | **Right for the exact rule.** A service that 0.6 excused has its writes dropped, which `roll-drops-writes-of-a-service-that-was-excused` covers. Every lossy version keeps its assertion. `lossy-load-erases-a-text-that-notes-the-time` keeps its faulty version. |
+| `half-close-under-tls-loses-replies` accepts a reset, and left the open list | **Right, and no fix.** The manual of 0.6 already said so. The script adds that repeats are stored once and in order. |
+| `WatchdogTest.callsThatWaitForAStaticInitialiserEndNoNodeWhileItRuns` waits 170 ticks, not 120 | **Right.** A call now has its whole second after an initialiser, as the manual says. This test does not show that it gets it. |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| The renaming and the split of packages | The Java and resources of the tests have the same numbers, and as many assertions and marks. The lists of released layouts differ only in names. |
+| `FeatureLevelTest`, `XreadTest`, `RepliesTest`, `ChainTest`, `GatewayRestartTest`, `MessagesTest` | The same demands in the new words, or more. One mark is gone. |
+| `ReloadingServiceTest`, `LeashedLoaderTest`, `bad-method-restarts-nodes-for-ever` | Calls go through a real worker, and one call fewer may be lost. The script needs another initialiser that runs only once, since an MBean now can be registered again. |
+| `WithdrawnMethodTest` lost seven tests, and `InheritedVersionsTest` one | They tested which versions were exempt from the check. None is now, and the last had become a duplicate. |
+| `StandbyClaimsTest` expects paused timers where it expected a warning, and a cursor without a gap where it expected a wait | Each tests the harm itself. `TwoRegions.force` never pauses timers, so only `PausedTimersTest` covers the command's own choice. |

@@ -99,6 +99,20 @@ class CurrentBatchTest {
         named("anyOf", CurrentBatchTest::orStop),
         named("anyOf of handle", next -> orStop(next.handle((batch, failure) -> batch))),
         named("anyOf of whenComplete", next -> orStop(next.whenComplete((batch, failure) -> {}))),
+        named("anyOf of a stage", next -> orStop(next.thenApply(CurrentBatchTest::copied))),
+        named(
+            "anyOf beside a stage that reads",
+            next -> {
+              var unused = next.thenAccept(batch -> assertEquals(1, batch.events().size()));
+              return orStop(next);
+            }),
+        named(
+            "anyOf of a stage that has another behind it",
+            next -> {
+              var converted = next.thenApply(CurrentBatchTest::copied);
+              var unused = converted.thenRun(() -> {});
+              return orStop(converted);
+            }),
         named("a future of its own", CurrentBatchTest::relayed),
         named("applyToEither", next -> next.applyToEither(tick, batch -> batch)),
         named(

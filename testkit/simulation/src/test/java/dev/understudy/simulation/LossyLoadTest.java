@@ -326,6 +326,7 @@ class LossyLoadTest {
     String answers = afterUpgrade(Plain.class, version, "pear", "fig", "peach");
 
     assertTrue(answers.contains("mark the class @Migrates; it changed nothing"), answers);
-    assertTrue(answers.contains(" [fig, peach, pear"), answers);
+    String ofItsLoad = version == AddingAJob.class ? ", z" : "";
+    assertTrue(answers.endsWith(" [fig, peach, pear" + ofItsLoad + "]"), answers);
   }
 }
