@@ -1,4 +1,4 @@
-# Large writes ended nodes with the smallest heap (partly open)
+# Large writes ended nodes with the smallest heap
 
 **Found by** a tester (`store/small-calls-that-change-much-end-nodes`), and by driving each limit of a call on real processes (`guards/largest-calls-end-small-nodes`).
 
@@ -24,6 +24,18 @@
 
 Its tests are `PiecesTest`, `BulkLoadTest.aLongEntryIsNotCopiedIntoItsBatch` and `PartitionIdsTest`.
 
-**Not fixed.** Writes of 16 MiB alone held in three runs, but both later runs of the whole script lost a node. One ended in the phase of reads, which was not traced. The other ended on such writes, after a backlog of messages. A primary has its own entry twice, and with 100 MB in use Java 17 finds no gap of 17 MB.
+**That did not suffice.** Writes of 16 MiB alone held in three runs, but both later runs of the whole script lost a node. One ended in the phase of reads, which was not traced. The other ended on such writes, after a backlog of messages. A primary has its own entry twice, and with 100 MB in use Java 17 finds no gap of 17 MB.
+
+**The limit was wrong.** I blamed the gaps, and tried the serial collector, which leaves none. A node still ended, with 138 MB alive. Each bound must let one entry through, so a node holds up to seven: its own, one that arrives (twice while it is joined), one read back, one being applied, and their rows in memtables.
+
+| Option | Verdict |
+|---|---|
+| A compacting collector for small heaps | Tried, and failed as above. |
+| One large entry at a time in all roles | Not built: two primaries that back each other up would wait for each other. |
+| Entries in pieces from end to end | Not built: it changes the log, the wire and both stores for the smallest nodes alone. |
+| Refuse to start with under 320 MB | Not built: it would stop small nodes whose writes are small. |
+| **A write may change a twentieth of the heap,** as it may read an eighth | 8 MiB on 160 MB held in three runs of three, and 16 MiB on 320 MB in two of two. |
+
+The script now makes the largest changes that each of those heaps allows, and demands that larger ones are dropped. The margin is small: the runs had up to 118 of 160 MB alive, and up to three of their calls were dropped for lack of heap. A primary judges by its own heap, so give all nodes the same. A `HeapState` keeps its limit, since a save cannot be divided.
 
 **Cost.** Catch-ups of entries of over a quarter of a stretch read fewer at once.

@@ -137,6 +137,19 @@ class SlowCallTest {
   }
 
   @Test
+  void theSmallestHeapTakesSmallerChanges() {
+    start(true, CallLimits.DEFAULTS.within(160 << 20));
+    assertDropped("changed over 8 MiB", rig.write(0, "changeTwelveMebibytes"));
+    assertEquals(1L, rig.write(0, "add").join());
+  }
+
+  @Test
+  void twiceThatHeapTakesLargerOnes() {
+    start(true, CallLimits.DEFAULTS.within(320 << 20));
+    assertEquals(1L, rig.write(0, "changeTwelveMebibytes").join());
+  }
+
+  @Test
   void garbageIsNoReasonToDropACallUnlessThatIsAskedFor() {
     start(false, CallLimits.NO_TIME_LIMIT);
     assertEquals(1L, rig.write(0, "addAfterMuchGarbage").join());

@@ -48,6 +48,9 @@ final class SlowServices {
     long fill(@Key String key);
 
     @Write
+    long changeTwelveMebibytes(@Key String key);
+
+    @Write
     long fillNextGroups(@Key String key);
 
     @Write
@@ -128,6 +131,14 @@ final class SlowServices {
     public byte[] addAndReturnTooMuch(String key) {
       add(key);
       return new byte[5 << 20];
+    }
+
+    @Override
+    public long changeTwelveMebibytes(String key) {
+      for (int row = 0; row < 12; row++) {
+        store.rows("large").put(Rows.key(row), new byte[1 << 20]);
+      }
+      return add(key);
     }
 
     @Override

@@ -19,6 +19,7 @@ public record CallLimits(long timeNanos, long readBytes, long memoryBytes, long 
       new CallLimits(5_000_000_000L, 128 << 20, BEYOND_REACH_BYTES);
 
   private static final long LEAST_READ_BYTES = 16 << 20;
+  private static final long LEAST_CHANGE_BYTES = 8 << 20;
 
   /** For a debugger, which runs only writes that were not refused. */
   public static final CallLimits NO_TIME_LIMIT =
@@ -35,6 +36,14 @@ public record CallLimits(long timeNanos, long readBytes, long memoryBytes, long 
         Math.min(readBytes, Math.max(LEAST_READ_BYTES, heapBytes / 8)),
         memoryBytes,
         backlogBytes);
+  }
+
+  /**
+   * What one write on a store may change, if an entry allows as much: a twentieth of the heap. A
+   * node may hold seven such entries at once, as primary, backup and replica that catches up.
+   */
+  long changeBytes() {
+    return Math.max(LEAST_CHANGE_BYTES, readBytes * 2 / 5);
   }
 
   /**
