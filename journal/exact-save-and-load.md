@@ -32,6 +32,7 @@ For a marked class the check also loads and saves the migrated state, since the 
 | Case | What is done, and why |
 |---|---|
 | `promote` | The command has no jar, and no call can list a store's keys. So it reads a copy of each partition, and sends the states back in batches (`CHK1`), for the standby's own code to judge. An option for the jar would have broken scripts, and could name another jar than the nodes run. |
+| `promote` of a heap service | Its nodes try the enabled version, and then the one that the rows name, as they will once they open. My first version tried only the second, and so refused a standby for good though its jar had been mended (`HEAP=1` in the switch's script). |
 | A forced switch, or a restore | Neither is refused. Their source may be gone, and states that can only be read are better than none. |
 | A heap service, changed along with the release | Refused. Until the last node has the new jar, the new release runs the old one, which the command does not have. |
 | `cluster restart` on many machines | Each would read the whole cluster. It skips a version that the cluster already runs at level 3. During the roll from 0.6 nothing can record a verdict, as the managers may be old, so the operator states it with `--skip-state-check`. |

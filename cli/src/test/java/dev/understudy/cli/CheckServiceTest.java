@@ -109,4 +109,17 @@ class CheckServiceTest {
     standby.run("promote", "--yes").exits(0);
     assertEquals("51", standby.run("call", "add", "ann", 1).exits(0));
   }
+
+  @Test
+  void norForAMarkedHeapServiceThatChangesEveryStateAgain() throws Exception {
+    cluster.up(version("", "HeapState", SOUND)).run("call", "add", "ann", 500).exits(0);
+    standby
+        .up(version("@Migrates", "HeapState", "this.sum = sum + 1;"))
+        .run("standby", "--of", cluster.address())
+        .exits(0);
+
+    standby.run("promote", "--yes").refuses(1, "differs once it is loaded");
+
+    assertEquals("501", cluster.run("call", "add", "ann", 1).exits(0));
+  }
 }

@@ -68,8 +68,10 @@ final class HeapCall extends RowCall {
       requireNotRefused();
       heap.load(enabledVersion, requests.isEmpty());
     }
-    if (!onlyReads(requests) || requests.get(0).handler() instanceof TryLoadHandler) {
+    if (!onlyReads(requests)) {
       heap.requireStoredIsKept();
+    } else if (requests.get(0).handler() instanceof TryLoadHandler) {
+      heap.rehearseWrite(enabledVersion);
     }
     long resultBytes = 0;
     for (Request request : requests) {

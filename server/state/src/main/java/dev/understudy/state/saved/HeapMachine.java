@@ -8,6 +8,7 @@ import dev.understudy.service.call.DroppedResults;
 import dev.understudy.service.rows.SystemGroups;
 import dev.understudy.service.schema.Schema;
 import dev.understudy.state.rows.Groups;
+import dev.understudy.state.work.Invocation.Breach;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +71,25 @@ public final class HeapMachine implements StateMachine {
       Saving.requireStoredIsKept(stored.state(), code().open(store));
     }
     isChecked = true;
+  }
+
+  /**
+   * Fails unless a standby could write once it opens. It then passes to the enabled version, or
+   * keeps the present one if that fails.
+   */
+  public void rehearseWrite(long enabled) {
+    HeapRows.Saved stored = rows.read();
+    if (stored == null) {
+      return;
+    }
+    try {
+      Saving.rehearseWrite(Objects.requireNonNull(versions.code(enabled)), stored.state());
+    } catch (Breach ofEnabled) {
+      if (version == enabled) {
+        throw ofEnabled;
+      }
+      Saving.rehearseWrite(code(), stored.state());
+    }
   }
 
   /** Puts the state in the rows, and goes on with an instance that has loaded it. */
