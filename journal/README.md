@@ -68,6 +68,7 @@ One file for each design decision: the problem, the options tried with their num
 - [The compiler gives way after the first failure](compiler-priority.md)
 - [A stand-in logs new writes before its backlog](backfill.md)
 - [Two copies, or back within 15 s](two-copies-or-15-seconds.md)
+- [A manager keeps the log of the last node](a-manager-keeps-the-log.md)
 - [The pace of a return](pace-of-a-return.md)
 - [A node's death under overload](death-under-overload.md)
 - [A machine that stays too slow](slow-machines.md)

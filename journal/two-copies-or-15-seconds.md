@@ -26,6 +26,8 @@ A partition waits as long as the 15 s allow, which is the same 8 s whether a sta
 
 **Cost.** With two replicas and a state that takes over 8 s to copy, each crash stops writes for 8 s, where it was 3 s. So does a double failure with three replicas. Other partitions' writes on those nodes can have a longer tail meanwhile; that was not measured.
 
+Since then, [a manager keeps the log](a-manager-keeps-the-log.md) where no node can stand in.
+
 ## What exploration still reports
 
 Three of about 2,500 new seeds failed with "no primary has committed" and no label of slow hardware. All three have `min_copies = 2`, wait for a copy, and sync in 25 or 200 ms. In the one that we measured, the copy fell to about 25 pieces a second once the first copies were being stored. The emulator moves ballast in one disk operation for each 32 KB, which probably waits behind their syncs. Real blocks are 512 KB. We did not change that model.

@@ -8,7 +8,7 @@
 
 **Fix.** With `min_copies = 2` a node becomes a member only with the whole state, which the primary and the managers both check. With 1, a write waits 3 s for that, and a returning node skips its backlog only after 6 s. Then the partition goes on as before, but counts as alone, and `status` does not list the stand-in as a backup. A dismissed member that works again is preferred to a stand-in.
 
-**What is left.** With `min_copies = 1`, a copy that takes longer than the wait, and the loss of the only whole disk, those writes are still lost, as in any partition that is alone. The tester's script passes because the node is no longer called a backup, and `stand-in-without-the-state-loses-writes` beside it still shows the loss. No rule can both resume within 15 s and have two copies, where a copy takes longer.
+**What is left.** With `min_copies = 1`, a copy that takes longer than the wait, and the loss of the only whole disk, those writes are still lost, as in any partition that is alone. The tester's script passes because the node is no longer called a backup, and `stand-in-without-the-state` beside it shows that `recover` names the loss. No rule can both resume within 15 s and have two copies, where a copy takes longer.
 
 The wait has since become [8 s from the failure](../two-copies-or-15-seconds.md). `StandInTest.aWriteWaitsForAMemberThatRestartsAndThenSurvivesOnItAlone`, and the larger case of the first test below, failed before that.
 

@@ -109,7 +109,7 @@ final class StatusCommand implements Callable<Integer> {
     fields.put("cluster_address", Operations.addressOf(status));
     fields.put("feature_level", status.featureLevel());
     fields.put("unavailable", status.unavailable());
-    fields.put("awaited", status.awaitedMachines().stream().map(id -> "node:" + id).toList());
+    fields.put("awaited", status.awaitedMachines().stream().map(NodeIds::processName).toList());
     fields.put("restoring", status.restoring());
     fields.put(
         "standby_lag_ms", status.standby().following() == 0 ? null : status.standby().lagMillis());

@@ -4,7 +4,6 @@ import dev.understudy.env.Identity;
 import dev.understudy.env.Rights;
 import dev.understudy.manager.ClusterPlan;
 import dev.understudy.manager.ManagerOptions;
-import dev.understudy.node.keeper.LogKeeper;
 import dev.understudy.process.recording.Program;
 import dev.understudy.process.support.Ranges;
 import dev.understudy.settings.Tuning;
@@ -68,14 +67,7 @@ public final class ManagerCommand implements Callable<Integer> {
 
     // Managers are few and every failover waits for them, so they take no gap between turns.
     return new Server(new Identity(Rights.MANAGER, server.id()), server, 0)
-        .withLogKeeper(
-            new LogKeeper.Options(
-                options.id(),
-                options.zone(),
-                options.address(),
-                options.managers(),
-                Tuning.timing(settings),
-                Tuning.keptLogBytes(settings)))
+        .withLogKeeper(Tuning.logKeeper(settings, options))
         .whenReady((loop, role) -> FixedSettings.watch(loop, role, settings))
         .run(name, List.of(RAFT), MAX_CONNECTIONS, loop -> Program.of(options));
   }

@@ -2,6 +2,7 @@ package dev.understudy.settings;
 
 import dev.understudy.log.LogSettings;
 import dev.understudy.manager.ClusterPlan;
+import dev.understudy.manager.ManagerOptions;
 import dev.understudy.manager.Policy;
 import dev.understudy.node.Timing;
 import dev.understudy.node.keeper.LogKeeper;
@@ -65,8 +66,15 @@ public final class Tuning {
                 copy.concurrency()));
   }
 
-  public static long keptLogBytes(Settings settings) {
-    return settings.number("kept_log_bytes", LogKeeper.DEFAULT_LIMIT_BYTES);
+  public static LogKeeper.Options logKeeper(Settings settings, ManagerOptions manager) {
+    return new LogKeeper.Options(
+        manager.id(),
+        manager.zone(),
+        manager.address(),
+        manager.managers(),
+        timing(settings),
+        settings.number("kept_log_bytes", LogKeeper.DEFAULT_LIMIT_BYTES),
+        log(settings).ageNanos());
   }
 
   public static Policy policy(Settings settings) {

@@ -15,10 +15,8 @@ import dev.understudy.manager.ManagerOptions;
 import dev.understudy.node.Node;
 import dev.understudy.node.NodeOptions;
 import dev.understudy.node.Timing;
-import dev.understudy.node.keeper.LogKeeper;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.NodeIds;
-import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.Route;
 import dev.understudy.protocol.operations.Span;
@@ -43,7 +41,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -217,32 +214,15 @@ public final class EmulatedCluster implements Targets.View {
         Manager.start(env, options, processObserver.observer(NodeIds.NONE, machine, env));
     managers.get(id).manager = manager;
     timelines.add(manager.timeline());
-    LogKeeper.Options keeping =
-        new LogKeeper.Options(
-            id,
-            options.zone(),
-            options.address(),
-            managerAddresses,
-            Tuning.timing(scenario.settings()),
-            Tuning.keptLogBytes(scenario.settings()));
-    AtomicReference<Consumer<Runnable>> stopKeeper = new AtomicReference<>(Runnable::run);
-    Runnable startKeeper =
-        () ->
-            machine.startSideLoop(
-                LogKeeper.DIRECTORY,
-                loop -> {
-                  Observer observer =
-                      processObserver.observer(NodeIds.logKeeperOf(id), machine, loop);
-                  LogKeeper keeper = LogKeeper.start(loop, keeping, observer);
-                  stopKeeper.set(then -> loop.schedule(0, () -> keeper.stop(then)));
-                });
-    if (machine.drive().list().keySet().stream()
-        .anyMatch(file -> file.startsWith(LogKeeper.DIRECTORY))) {
-      startKeeper.run();
-    }
-    manager.whenLogKeeperIsNeeded(startKeeper);
-    managers.get(id).startLogKeeper = startKeeper;
-    return mayStop -> manager.leave(() -> stopKeeper.get().accept(mayStop));
+    EmulatedLogKeeper keeper =
+        new EmulatedLogKeeper(
+            machine,
+            options,
+            scenario.settings(),
+            loop -> processObserver.observer(NodeIds.logKeeperOf(id), machine, loop));
+    keeper.runBeside(manager);
+    managers.get(id).logKeeper = keeper;
+    return mayStop -> manager.leave(() -> keeper.stop(mayStop));
   }
 
   private Consumer<Runnable> startNode(NodeOptions options, Machine machine, Environment env) {

@@ -76,8 +76,8 @@ public final class Host {
 
   public @Nullable Manager manager;
 
-  /** What starts the log keeper of that life of a manager. */
-  public Runnable startLogKeeper = () -> {};
+  /** That of a manager's present life. */
+  public @Nullable EmulatedLogKeeper logKeeper;
 
   private final World world;
   private final Program program;
@@ -297,7 +297,7 @@ public final class Host {
   private void stop(Consumer<Machine> how) {
     Arrays.fill(nodes, null);
     manager = null;
-    startLogKeeper = () -> {};
+    logKeeper = null;
     life++;
 
     loops.forEach(how);

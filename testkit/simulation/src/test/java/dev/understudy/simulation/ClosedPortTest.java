@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.check.ExpectedAvailability.restsOnOneNode;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -43,7 +44,7 @@ class ClosedPortTest {
         story.run(ofSeconds(1));
       }
       assertEquals(
-          0, story.count(Seen.event(Step.Configured.class, step -> step.config().alone())));
+          0, story.count(Seen.event(Step.Configured.class, step -> restsOnOneNode(step.config()))));
     }
   }
 

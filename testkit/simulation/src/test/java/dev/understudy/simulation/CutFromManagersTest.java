@@ -60,7 +60,7 @@ class CutFromManagersTest {
   @ParameterizedTest
   @CsvSource({"false, 0", "false, 8", "true, 0", "true, 8"})
   void aWitnessIsHeardBeforeItsPeersServe(boolean wasPrimary, int gapSeconds) {
-    try (Story story = new Story(1)) {
+    try (Story story = Story.withoutLogKeepers(1)) {
       story.client.append("before");
       int witness = wasPrimary ? story.primary() : story.backups().get(0);
       List<Integer> stale =
@@ -103,7 +103,7 @@ class CutFromManagersTest {
   })
   void aWitnessIsHeardAndNotTakenForAReplacedProcess(
       boolean wasPrimary, boolean newDisk, boolean late) {
-    try (Story story = new Story(1)) {
+    try (Story story = Story.withoutLogKeepers(1)) {
       story.client.append("before");
       int witness = wasPrimary ? story.primary() : story.backups().get(0);
       List<Integer> stale =

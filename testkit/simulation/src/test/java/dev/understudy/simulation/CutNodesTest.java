@@ -1,6 +1,7 @@
 package dev.understudy.simulation;
 
 import static dev.understudy.simulation.Seen.event;
+import static dev.understudy.simulation.check.ExpectedAvailability.restsOnOneNode;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -8,7 +9,6 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
-import dev.understudy.protocol.Config;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.simulation.trace.Step;
 import java.util.List;
@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Live nodes that reach the managers, but not each other. */
 class CutNodesTest {
   private static final Seen WENT_ALONE =
-      event(Step.Configured.class, step -> step.config().solo() == Config.Solo.TAKEN);
+      event(Step.Configured.class, step -> restsOnOneNode(step.config()));
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
@@ -66,7 +66,7 @@ class CutNodesTest {
       story.run(ofMillis(7500));
       assertNull(write.outcome, "saved on one disk too soon");
       story.run(ofMillis(7500));
-      assertEquals(Config.Solo.TAKEN, story.config().solo());
+      assertTrue(story.config().hasLogKeeper());
       assertEquals(2L, write.result());
       story.run(ofSeconds(60));
       assertNamesTheCut(story);

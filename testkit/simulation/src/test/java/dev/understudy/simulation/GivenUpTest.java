@@ -129,6 +129,7 @@ class GivenUpTest {
     backups.forEach(node -> story.stop(node, Machine::kill));
     story.client.append(LOST);
     fill(story, laterWrites);
+    story.cluster.node(story.logKeeper()).hold(Machine::kill);
     story.stop(primary, Machine::kill);
     backups.forEach(story::start);
     new StoryOperator(story).recover();

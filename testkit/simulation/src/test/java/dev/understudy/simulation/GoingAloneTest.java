@@ -1,17 +1,17 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.check.ExpectedAvailability.restsOnOneNode;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.client.Outcome;
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Activity;
-import dev.understudy.protocol.Config;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage.Recover;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
@@ -25,7 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** When a partition may save writes on one machine (rule 1). */
+/** When a partition may go on with one node (rule 1). */
 class GoingAloneTest {
   @Test
   void readsDoNotCountTowardsTheWaitOfAWrite() {
@@ -67,7 +67,7 @@ class GoingAloneTest {
       disk.stall(true);
       story.world.after(ofSeconds(seconds), () -> disk.stall(false));
       assertEquals(2L, story.client.append("after"));
-      assertEquals(goesAlone, story.config().alone());
+      assertEquals(goesAlone, restsOnOneNode(story.config()));
     }
   }
 
@@ -89,7 +89,7 @@ class GoingAloneTest {
       story.start(starting);
       story.world.after(ofSeconds(10), () -> disk.stall(false));
       assertEquals(2L, story.client.append("after"));
-      assertFalse(story.config().alone());
+      assertFalse(restsOnOneNode(story.config()));
     }
   }
 
@@ -118,7 +118,7 @@ class GoingAloneTest {
       story.start(starting);
       story.node(starting).drive().slow(ofMillis(800));
       story.client.append("after");
-      assertFalse(story.config().alone());
+      assertFalse(restsOnOneNode(story.config()));
     }
   }
 
@@ -195,7 +195,7 @@ class GoingAloneTest {
       story.world.dropPacketsFrom(8000, one, other);
       story.world.dropPacketsFrom(8000, other, one);
       assertEquals(2L, story.client.append("x".repeat(20_000)));
-      assertFalse(story.config().alone());
+      assertFalse(restsOnOneNode(story.config()));
     }
   }
 
@@ -224,7 +224,7 @@ class GoingAloneTest {
       for (int second = 0; second < 60; second++) {
         story.client.sendAppend("x".repeat(1_000_000));
         story.run(ofSeconds(1));
-        assertNotEquals(Config.Solo.TAKEN, story.config().solo());
+        assertFalse(restsOnOneNode(story.config()));
       }
     }
   }
@@ -293,7 +293,7 @@ class GoingAloneTest {
       story.client.send("unread", Story.USER);
       story.run(gap);
     }
-    assertNotEquals(Config.Solo.TAKEN, story.config().solo());
+    assertFalse(restsOnOneNode(story.config()));
   }
 
   private static void assertWaitsAndGoesOnAlone(Story story) {
@@ -301,7 +301,7 @@ class GoingAloneTest {
     story.run(ofMillis(7500));
     assertNull(write.outcome, "saved on one disk too soon");
     story.run(ofMillis(7500));
-    assertEquals(Config.Solo.TAKEN, story.config().solo());
+    assertTrue(story.config().hasLogKeeper());
     assertEquals(2L, write.result());
   }
 

@@ -130,16 +130,16 @@ final class HeapRig implements AutoCloseable {
   }
 
   void startManagerWithInit(int partitions, int replicas) {
-    Manager.start(
-        manager.start(),
+    ManagerOptions options =
         new ManagerOptions(
             0,
             manager.address(),
             managers,
             Tuning.plan(SETTINGS, partitions, replicas, size),
             Tuning.policy(SETTINGS),
-            0),
-        Observer.NONE);
+            0);
+    new EmulatedLogKeeper(manager, options, SETTINGS, loop -> Observer.NONE)
+        .runBeside(Manager.start(manager.start(), options, Observer.NONE));
   }
 
   long waitingMessages() {

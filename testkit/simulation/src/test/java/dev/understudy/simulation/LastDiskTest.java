@@ -1,6 +1,7 @@
 package dev.understudy.simulation;
 
 import static dev.understudy.simulation.Seen.event;
+import static dev.understudy.simulation.check.ExpectedAvailability.restsOnOneNode;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
@@ -10,7 +11,6 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.CallMessage.Status;
-import dev.understudy.protocol.Config;
 import dev.understudy.simulation.trace.Step;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,7 +86,7 @@ class LastDiskTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void oneThatWentOnAloneIsWaitedFor(long seed) {
-    try (Story story = new Story(seed)) {
+    try (Story story = Story.withoutLogKeepers(seed)) {
       int last = story.primary();
       List<Integer> formers = story.backups();
       formers.forEach(former -> story.stop(former, Machine::powerLoss));
@@ -116,9 +116,7 @@ class LastDiskTest {
       assertEquals(1L, write.result());
       assertEquals(
           goesAlone,
-          story.count(
-                  event(Step.Configured.class, step -> step.config().solo() == Config.Solo.TAKEN))
-              > 0);
+          story.count(event(Step.Configured.class, step -> restsOnOneNode(step.config()))) > 0);
     }
   }
 
@@ -186,9 +184,7 @@ class LastDiskTest {
         story.run(ofSeconds(1));
       }
       assertEquals(
-          0,
-          story.count(
-              event(Step.Configured.class, step -> step.config().solo() == Config.Solo.TAKEN)));
+          0, story.count(event(Step.Configured.class, step -> restsOnOneNode(step.config()))));
     }
   }
 

@@ -491,7 +491,10 @@ class MessageProgressTest {
       rig.run(14);
 
       assertTrue(
-          rig.status().warnings().contains("7 partitions save writes on ONE disk"),
+          rig.status()
+              .warnings()
+              .contains(
+                  "7 partitions have their state on ONE disk, and a stand-in logs their writes"),
           rig.status().warnings().toString());
       keys.subList(0, 6).forEach(key -> assertEquals(1L, rig.call("taken", key), key));
     }

@@ -27,6 +27,7 @@ import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.service.Services;
 import dev.understudy.simulation.RebuildTest.Command;
+import dev.understudy.simulation.check.ExpectedAvailability;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -352,7 +353,7 @@ class RebuildMemoryTest {
   @Test
   void aLearnerOfARecoveryThatHasYetToBeginBringsNothingBack() {
     try (Story story =
-        new Story(
+        Story.withoutLogKeepers(
             1, "fleet.managers", 4, "fleet.replicas", 2, "fleet.racks", 2, "fleet.nodes", 2)) {
       story.client.append("kept");
       int ahead = story.primary();
@@ -381,7 +382,7 @@ class RebuildMemoryTest {
   private static void assertOneStandsInAmong(int conflicting) {
     try (Story story = new Story(1, "fleet.nodes", 6)) {
       List<Integer> late = loseTheBackupsBeside(conflicting, story);
-      assertTrue(story.config().members().size() > 1, "it went on alone");
+      assertTrue(!ExpectedAvailability.restsOnOneNode(story.config()), "it went on alone");
 
       story.run(ofSeconds(10));
       assertTrue(

@@ -119,7 +119,7 @@ class RebuildTest {
     }
   }
 
-  /** With two nodes away, the third goes on alone. */
+  /** With two nodes away, the third goes on with a log keeper, whose disk is among the wiped. */
   @ParameterizedTest
   @CsvSource({"2, 1", "2, 2", "3, 1", "3, 2"})
   void aStaleCopyDoesNotPassForTheLatest(int wipedManagers, int staleNodes) {
@@ -129,7 +129,11 @@ class RebuildTest {
       stale.forEach(node -> story.stop(node, Machine::powerLoss));
       story.client.append("gone");
       story.run(ofSeconds(3));
-      List<Integer> members = story.config().members().stream().map(Member::node).toList();
+      List<Integer> members =
+          story.config().members().stream()
+              .filter(each -> !each.isLogKeeper())
+              .map(Member::node)
+              .toList();
       wipeManagers(story, wipedManagers);
       members.forEach(story::wipe);
       Command command = new Command(story);

@@ -247,7 +247,7 @@ class RestoredManagersTest {
   /** To all that are up, it is a clean reboot of everything from which one node is late. */
   @Test
   void aColdImageIsNotBelievedThoughNoNodeThatIsUpHasHeardOfMore() {
-    try (Story story = new Story(1)) {
+    try (Story story = Story.withoutLogKeepers(1)) {
       story.client.append("before");
       List<Integer> stale = story.backups();
       int last = story.primary();

@@ -21,7 +21,7 @@ class ShelvedStateTest {
   @ParameterizedTest
   @CsvSource({"memory,false", "memory,true", "disk,false", "disk,true"})
   void aStandInStillHasItsOwnWritesWhenTheLastMemberIsLost(String store, boolean restart) {
-    try (Story story = smallLog(store, 2, "20GB")) {
+    try (Story story = Story.withoutLogKeepers(1, settings(store, 2, "20GB"))) {
       int last = story.primary();
       int former = story.backups().get(0);
       List<String> saved = saveOnAll(story);
@@ -110,8 +110,11 @@ class ShelvedStateTest {
   }
 
   private static Story smallLog(String store, int nodes, String ballast) {
-    return Story.withSmallLog(
-        1,
+    return new Story(1, settings(store, nodes, ballast));
+  }
+
+  private static Object[] settings(String store, int nodes, String ballast) {
+    return Story.smallLog(
         store,
         "16KiB",
         "settings.log_bytes",

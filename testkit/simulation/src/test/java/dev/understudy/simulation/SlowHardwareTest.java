@@ -86,7 +86,7 @@ class SlowHardwareTest {
 
   @Test
   void theOnlyMemberLeadsOnItsReturnThoughItsLastBootOwedAnAnswer() {
-    try (Story story = new Story(1)) {
+    try (Story story = Story.withoutLogKeepers(1)) {
       int member = story.primary();
       List<Integer> formers = story.backups();
       formers.forEach(former -> story.stop(former, Machine::kill));

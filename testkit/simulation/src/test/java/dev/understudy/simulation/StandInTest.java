@@ -13,7 +13,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
-import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.NodeIds;
@@ -229,20 +228,38 @@ class StandInTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the partition has gone on alone, since the copy takes longer than a write may wait",
-      with = "still waiting",
-      at = "bodies()")
-  void byDefaultItSurvivesALongCopyToo() {
+  void byDefaultAWriteBesideALongCopySurvivesIfAnOlderCopyReturns() {
     try (Story story = withTwoReplicas(1)) {
-      story.client.append("in the copy");
-      story.wipe(story.backups().get(0));
-      story.client.append("in the log");
-      story.leaveTheModel();
+      int former = writeBesideALongCopy(story);
       story.wipe(story.primary());
-
+      story.start(former);
       assertEquals(List.of("in the copy", "in the log"), story.client.bodies());
     }
+  }
+
+  /** No replication survives the loss of every disk that held the first write. */
+  @Test
+  void andIfNoneIsLeftRecoverNamesTheLoss() {
+    try (Story story = withTwoReplicas(1)) {
+      int former = writeBesideALongCopy(story);
+      int primary = story.primary();
+      story.node(former).wipe();
+      story.wipe(primary);
+      List.of(former, primary).forEach(story::start);
+      String loss = new StoryOperator(story).recover().loss();
+      assertTrue(loss.contains("it would start EMPTY, losing every write"), loss);
+    }
+  }
+
+  /** Gives the member that has stopped. */
+  private static int writeBesideALongCopy(Story story) {
+    story.client.append("in the copy");
+    int former = story.backups().get(0);
+    story.stop(former, Machine::powerLoss);
+    story.client.append("in the log");
+    assertEquals(1, story.config().completeMembers());
+    assertEquals(2, story.config().members().size());
+    return former;
   }
 
   private static void assertAWriteSurvivesOnTheNewMember(Story story) {

@@ -15,7 +15,8 @@ class StandInsInTurnTest {
   @Test
   void recoverKeepsTheLogOfOneThatWasDropped() {
     try (Story story =
-        new Story(1, "fleet.nodes", 3, "fleet.replicas", 2, "fleet.ballast", "20GB")) {
+        Story.withoutLogKeepers(
+            1, "fleet.nodes", 3, "fleet.replicas", 2, "fleet.ballast", "20GB")) {
       int primary = story.primary();
       int former = story.backups().get(0);
       story.client.append("on both members");

@@ -11,8 +11,10 @@ import dev.understudy.env.Environment;
 import dev.understudy.env.Environment.Level;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.BoundService;
 import dev.understudy.simulation.audit.ProcessEndAudit;
 import dev.understudy.simulation.audit.ProcessObserver;
@@ -93,6 +95,11 @@ final class Story implements AutoCloseable {
     run(Duration.ofSeconds(3));
   }
 
+  /** The same at the last feature level at which a partition goes on with one member. */
+  static Story withoutLogKeepers(long seed, Object... keysAndValues) {
+    return new Story(keysAndValues, seed, Levels.SECOND);
+  }
+
   /** The same for a fleet that has too many events to keep. */
   static Story withoutEvents(long seed, Object... keysAndValues) {
     return new Story(keysAndValues, seed, Environment.BUILD_LEVEL, false);
@@ -100,10 +107,14 @@ final class Story implements AutoCloseable {
 
   /** The same with that store, and a log that rolls and asks for checkpoints at that size. */
   static Story withSmallLog(long seed, String store, String size, Object... keysAndValues) {
+    return new Story(seed, smallLog(store, size, keysAndValues));
+  }
+
+  static Object[] smallLog(String store, String size, Object... keysAndValues) {
     List<Object> all = new ArrayList<>(List.of(keysAndValues));
     all.addAll(List.of("settings.store", store));
     all.addAll(List.of("settings.segment_bytes", size, "settings.checkpoint_bytes", size));
-    return new Story(seed, all.toArray());
+    return all.toArray();
   }
 
   Config config() {
@@ -145,6 +156,10 @@ final class Story implements AutoCloseable {
     }
     await(() -> config().members().size() > config().completeMembers());
     return backups().stream().filter(config().filling()::contains).findFirst().orElseThrow();
+  }
+
+  int logKeeper() {
+    return backups().stream().filter(NodeIds::isLogKeeper).findFirst().orElseThrow();
   }
 
   Machine node(int number) {

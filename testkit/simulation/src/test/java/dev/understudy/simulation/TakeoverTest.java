@@ -8,6 +8,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
@@ -143,9 +144,10 @@ class TakeoverTest {
       StoryClient.Pending write = story.client.sendAppend("alone");
       story.run(ofSeconds(9));
       story.node(story.primary()).drive().stall(true);
-      story.await(() -> story.config().solo() != Config.Solo.FORBIDDEN);
+      story.await(
+          () -> story.config().solo() != Config.Solo.FORBIDDEN || story.config().hasLogKeeper());
       story.run(ofMillis(300));
-      assertEquals(Config.Solo.TAKEN, story.config().solo());
+      assertTrue(story.config().hasLogKeeper());
       assertEquals(2L, write.result());
     }
   }

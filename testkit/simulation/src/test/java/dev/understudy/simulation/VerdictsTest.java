@@ -126,7 +126,7 @@ class VerdictsTest {
       story.backups().forEach(node -> story.stop(node, Machine::powerLoss));
       story.client.append("alone");
       assertEquals(
-          List.of("1 partitions save writes on ONE disk"),
+          List.of("1 partitions have their state on ONE disk, and a stand-in logs their writes"),
           new StoryOperator(story).status().warnings());
     }
   }

@@ -174,7 +174,7 @@ class WitnessTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
   void writingAManagerOffEndsNoWaitForANode(long seed) {
-    try (Story story = new Story(seed)) {
+    try (Story story = Story.withoutLogKeepers(seed)) {
       story.client.append("before");
       story.run(ofSeconds(2));
       List<Integer> stale = story.backups();

@@ -17,13 +17,6 @@ public record Levels(int enabled, int built) {
   /** docs/formats.md lists what waits for it. */
   public static final int THIRD = 3;
 
-  /**
-   * The level from which a manager's machine stands in where no node can, so that no write is
-   * acknowledged on one disk. No build has it until the emulator has explored that, and then it
-   * becomes the third. See journal/a-manager-keeps-the-log.md.
-   */
-  public static final int LOG_KEEPERS = THIRD + 1;
-
   /** Is in every reason for which a build is refused. */
   public static final String TOO_OLD = " runs a build of feature level ";
 

@@ -39,7 +39,7 @@ public final class LogKeepers {
   public static boolean maySoonBeNeeded(Config config, ClusterState state) {
     return (config.solo() == Config.Solo.OFFERED
             || (config.lastingMembers() < 2 && config.learners().isEmpty() && !config.alone()))
-        && state.level() >= Levels.LOG_KEEPERS
+        && state.level() >= Levels.THIRD
         && state.plan().minCopies() == 1;
   }
 

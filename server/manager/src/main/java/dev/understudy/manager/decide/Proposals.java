@@ -70,7 +70,7 @@ final class Proposals {
     }
     return Member.spanTwoMachines(lives)
         || draft.base.alone()
-        || (isOffered && facts.state.level() < Levels.LOG_KEEPERS);
+        || (isOffered && facts.state.level() < Levels.THIRD);
   }
 
   /** What a boot has synced says nothing of the disk once that boot has ended. */

@@ -428,7 +428,7 @@ public final class Fleet {
     starved.clear();
   }
 
-  /** The nodes that would complain of it: those that hold a partition with it. */
+  /** The nodes that hold a partition with it. Log keepers complain of nobody, and do not count. */
   public Set<Integer> peersOf(NodeView view) {
     Set<Integer> peers = new TreeSet<>();
     Config last = null;

@@ -105,6 +105,10 @@ public final class SilentNodes {
   }
 
   private boolean isVouchedFor(NodeView view) {
+    if (view.life().isLogKeeper()) {
+      // Only a primary would miss it, and those that fail to take over are gone before they do.
+      return false;
+    }
     long now = agenda.now();
     if (now - view.vouchCheckedNanos >= SWEEP_NANOS) {
       view.vouchCheckedNanos = now;

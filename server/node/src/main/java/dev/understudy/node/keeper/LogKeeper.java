@@ -64,6 +64,7 @@ public final class LogKeeper implements Managers.Listener, NodeLog.Listener {
    *
    * @param address the manager's, which only tells its host
    * @param limitBytes with so much in its log, writes are refused
+   * @param ageNanos see {@link LogSettings#ageNanos}
    */
   public record Options(
       int manager,
@@ -71,7 +72,8 @@ public final class LogKeeper implements Managers.Listener, NodeLog.Listener {
       Address address,
       List<Address> managers,
       Timing timing,
-      long limitBytes) {
+      long limitBytes,
+      long ageNanos) {
     public Options {
       if (limitBytes < 64 << 10) {
         throw new IllegalArgumentException("kept_log_bytes must be at least 64KiB");
@@ -82,7 +84,7 @@ public final class LogKeeper implements Managers.Listener, NodeLog.Listener {
     LogSettings log() {
       long segmentBytes =
           Math.min(LogSettings.DEFAULTS.segmentBytes(), limitBytes / SEGMENTS_IN_A_FULL_LOG);
-      return new LogSettings((int) segmentBytes, 0, limitBytes / 2, limitBytes / 2, 0);
+      return new LogSettings((int) segmentBytes, 0, limitBytes / 2, limitBytes / 2, 0, ageNanos);
     }
   }
 

@@ -9,6 +9,7 @@ import dev.understudy.node.keeper.LogKeeper;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.simulation.EmulatedCluster;
+import dev.understudy.simulation.EmulatedLogKeeper;
 import dev.understudy.simulation.Host;
 import dev.understudy.simulation.faults.DiskHarms;
 import dev.understudy.simulation.operators.RemovalOperator;
@@ -17,6 +18,7 @@ import dev.understudy.simulation.trace.Step;
 import dev.understudy.simulation.trace.TracedEvent;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,7 +132,9 @@ public final class ProcessEndAudit implements Monitor {
     processObserver.note(nanos, machine.name(), "its log keeper halts: " + reason);
     Host host = cluster.hostOf(machine);
     if (host != null && host.hasReasonToHalt()) {
-      world.after(LogKeeper.RESTART_PAUSE, () -> host.startLogKeeper.run());
+      world.after(
+          LogKeeper.RESTART_PAUSE,
+          () -> Optional.ofNullable(host.logKeeper).ifPresent(EmulatedLogKeeper::start));
     } else {
       processObserver.verdicts.broken("halt", -1, machine + "'s log keeper: " + reason);
     }

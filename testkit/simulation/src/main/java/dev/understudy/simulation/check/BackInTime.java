@@ -264,10 +264,18 @@ public final class BackInTime {
       }
     }
     if (prospect == Prospect.ON_TWO_MACHINES
-        && (!TwoMachines.spans(config.members()) || config.hasLogKeeper())) {
+        && (!TwoMachines.spans(config.members())
+            || (config.hasLogKeeper() && !awaitsTheCopyOfAFormer(config, conditions)))) {
       return "a second machine has gone unused";
     }
     return null;
+  }
+
+  /** Until then, only the log keeper's entries go on from the state that the former has shelved. */
+  private boolean awaitsTheCopyOfAFormer(Config config, Conditions conditions) {
+    return awaitsACopy(config, conditions)
+        && config.formers().stream()
+            .anyMatch(former -> !former.isLost() && config.isHolder(former.node()));
   }
 
   /** Vouchers and ended boots would widen the waits that P4 excuses at the next failure. */

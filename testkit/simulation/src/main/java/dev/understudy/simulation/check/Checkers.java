@@ -413,6 +413,7 @@ public final class Checkers {
         machine.tell(partition, () -> copies.of(partition, node).onApplied(baseIndex));
         return;
       }
+      judge(partition, () -> retention.onReset(partition, node));
       machine.tell(
           partition,
           () ->

@@ -144,6 +144,11 @@ final class Copies {
       return gapEnd == null;
     }
 
+    /** Whether its log holds entries that it has no state for. */
+    boolean hasEntriesAfterAGap() {
+      return gapEnd != null && index > gapEnd.index();
+    }
+
     boolean isInDoubt() {
       return inDoubt;
     }

@@ -139,7 +139,7 @@ public final class ExpectedAvailability {
   }
 
   /** Whether it commits with no second node, alone or beside a log keeper. */
-  static boolean restsOnOneNode(Config config) {
+  public static boolean restsOnOneNode(Config config) {
     return config.solo() == Config.Solo.TAKEN || config.hasLogKeeper();
   }
 

@@ -122,6 +122,21 @@ final class Retention {
     }
   }
 
+  /** A log keeper has nothing but its log. Comes before the copy is told. */
+  void onReset(int partition, int node) {
+    Config newest = configurations.of(partition);
+    Member former = newest == null ? null : newest.former(node);
+    if (former != null
+        && former.isLogKeeper()
+        && !former.isLost()
+        && disks.isIntact(former)
+        && keepers.getOrDefault(partition, Map.of()).containsKey(node)
+        && copies.of(partition, node).hasEntriesAfterAGap()) {
+      verdicts.broken(
+          "retention", partition, NodeIds.processName(node) + " emptied its log under " + newest);
+    }
+  }
+
   void onRemoved(int partition, int node) {
     Config newest = configurations.of(partition);
     // The source of a recovery drops a copy that it cannot use.

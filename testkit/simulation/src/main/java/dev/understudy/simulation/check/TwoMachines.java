@@ -60,7 +60,7 @@ final class TwoMachines {
     }
     if (before == null) {
       return;
-    } else if (config.alone() && !before.alone() && level.getAsInt() >= Levels.LOG_KEEPERS) {
+    } else if (config.alone() && !before.alone() && level.getAsInt() >= Levels.THIRD) {
       broken(config, "it may acknowledge writes on one disk");
     }
     if (!ExpectedAvailability.restsOnOneNode(config)

@@ -20,6 +20,7 @@ import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Openings;
 import dev.understudy.protocol.Write;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.state.archive.LogTail;
 import dev.understudy.workload.history.Request;
 import java.time.Duration;
@@ -147,6 +148,25 @@ class CheckersTest {
     solo = Solo.TAKEN;
     formers = List.of(1);
     commit(configure(1, 0), 2);
+    assertBroken(Stream.ofNullable(broken).toArray(String[]::new));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, two machines", "true,"})
+  void fromTheThirdLevelOnlyALogKeeperEndsThatWait(boolean joins, @Nullable String broken) {
+    checkers.followLevel(() -> Levels.THIRD);
+    commit(configure(1, 0, 1), 1);
+    world.runFor(Duration.ofSeconds(8));
+    formers = List.of(1);
+    if (joins) {
+      int keeper = NodeIds.logKeeperOf(0);
+      checkers.observer(keeper, machine).onLogged(0, 1, 1);
+      filling = List.of(keeper);
+      configure(1, 0, keeper);
+    } else {
+      solo = Solo.TAKEN;
+      configure(1, 0);
+    }
     assertBroken(Stream.ofNullable(broken).toArray(String[]::new));
   }
 

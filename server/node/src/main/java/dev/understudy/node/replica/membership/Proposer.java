@@ -187,7 +187,7 @@ public final class Proposer {
       return copies;
     }
     if (chosen.stream().noneMatch(Follower::isAnotherNode)) {
-      Follower standIn = mayAdd ? standIn(Follower::isAnotherNode) : null;
+      Follower standIn = mayAdd ? standIn(this::mayStandIn) : null;
       if (standIn == null) {
         return withoutAnotherNode(chosen, mayAdd);
       }
@@ -222,7 +222,7 @@ public final class Proposer {
   }
 
   private boolean hasLogKeepers() {
-    return replica.node.parts.switchboard().level() >= Levels.LOG_KEEPERS;
+    return replica.node.parts.switchboard().level() >= Levels.THIRD;
   }
 
   /** Only a partition with a waiting write asks, so that idle ones cost the managers nothing. */
@@ -267,6 +267,16 @@ public final class Proposer {
         && learner.fitness() == Fitness.WHOLE
         && (primary.followers.isShortOfAMachine()
             || (learner.link.isSteady() && !learner.isBusyElsewhere()));
+  }
+
+  /**
+   * A former's shelved state can go on through a log keeper's entries, but not from there into its
+   * own new log. So it replaces one only once it has the state.
+   */
+  private boolean mayStandIn(Follower learner) {
+    Member former = replica.config().former(learner.member.node());
+    return learner.isAnotherNode()
+        && (former == null || former.isLost() || !replica.config().hasLogKeeper());
   }
 
   /** A second disk for new writes, which need not hold the state yet. */

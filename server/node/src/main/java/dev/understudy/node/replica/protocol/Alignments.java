@@ -54,7 +54,9 @@ final class Alignments {
       return new Choice.Follows(Alignment.CONTINUE, common);
     } else if (follower.role == Follower.Role.MEMBER) {
       return new Choice.Lost();
-    } else if (mayHoldSecondCopy(follower) && config.dismissed().isEmpty()) {
+    } else if (mayHoldSecondCopy(follower)
+        && config.dismissed().isEmpty()
+        && !config.hasLogKeeper()) {
       replica.node.parts.env().reached("a former keeps its state until a second member has one");
       return new Choice.Waits();
     }
