@@ -1,4 +1,4 @@
-# Large writes ended nodes with the smallest heap
+# Large writes ended nodes with the smallest heap (partly open)
 
 **Found by** a tester (`store/small-calls-that-change-much-end-nodes`), and by driving each limit of a call on real processes (`guards/largest-calls-end-small-nodes`).
 
@@ -36,6 +36,6 @@ Its tests are `PiecesTest`, `BulkLoadTest.aLongEntryIsNotCopiedIntoItsBatch` and
 | Refuse to start with under 320 MB | Not built: it would stop small nodes whose writes are small. |
 | **A write may change a twentieth of the heap,** as it may read an eighth | 8 MiB on 160 MB held in three runs of three, and 16 MiB on 320 MB in two of two. |
 
-The script now makes the largest changes that each of those heaps allows, and demands that larger ones are dropped. The margin is small: the runs had up to 118 of 160 MB alive, and up to three of their calls were dropped for lack of heap. A primary judges by its own heap, so give all nodes the same. A `HeapState` keeps its limit, since a save cannot be divided.
+That ends the crash, but narrows a limit, so the first script keeps its workload and stays open. `small-nodes-drop-what-they-cannot-hold` makes the largest changes that each of those heaps allows, and demands that larger ones are dropped. The margin is small: the runs had up to 118 of 160 MB alive, and up to three of their calls were dropped for lack of heap. A primary judges by its own heap, so give all nodes the same. A `HeapState` keeps its limit, since a save cannot be divided.
 
 **Cost.** Catch-ups of entries of over a quarter of a stretch read fewer at once.
