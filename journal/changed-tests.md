@@ -662,6 +662,7 @@ Judged by reading the differences, up to 3b826f8c, by one that wrote none of the
 | Tests that a listed hash table, a noted time or a filled field passes now expect a dropped write | **Right for the exact rule.** A service that 0.6 excused has its writes dropped, which `roll-drops-writes-of-a-service-that-was-excused` covers. Every lossy version keeps its assertion. `lossy-load-erases-a-text-that-notes-the-time` keeps its faulty version. |
 | `half-close-under-tls-loses-replies` accepts a reset, and left the open list | **Right, and no fix.** The manual of 0.6 already said so. The script adds that repeats are stored once and in order. |
 | `WatchdogTest.callsThatWaitForAStaticInitialiserEndNoNodeWhileItRuns` waits 170 ticks, not 120 | **Right.** A call now has its whole second after an initialiser, as the manual says. This test does not show that it gets it. |
+| `largest-calls-end-small-nodes` changed 8 MiB where it had changed 16, after the limit was lowered | **Not right.** The test was not wrong. It has its workload again, and is open. The new run is a script of its own. |
 
 ### As strict, or stricter
 
