@@ -1,6 +1,8 @@
 package dev.understudy.protocol;
 
 import dev.understudy.protocol.wire.AboutPartition;
+import dev.understudy.protocol.wire.Codec;
+import dev.understudy.protocol.wire.Records;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -10,8 +12,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who holds one partition. Only the managers make configurations.
+ * Who holds one partition, or one stream of them. Only the managers make configurations.
  *
+ * @param partition the partition, or the stream's number, which is above that of any partition
  * @param version grows with each change, across all partitions: the Raft term, then the Raft index
  * @param term the version that appointed the primary
  * @param primary the life that was appointed, or {@link Member#NOBODY}. It serves only as a member.
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param released whether the previous primary gave up its leases, so that no grace is owed
  * @param successor a member to which the primary should hand over, or {@link NodeIds#NONE}
  * @param forcedAt the version at which an operator last accepted a loss of writes, or 0
+ * @param stream null for a partition that has a log to itself
  */
 public record Config(
     int partition,
@@ -40,8 +44,49 @@ public record Config(
     boolean released,
     int successor,
     Solo solo,
-    long forcedAt)
+    long forcedAt,
+    @Nullable OfStream stream)
     implements AboutPartition {
+  /** That of a partition which has a log to itself. */
+  public Config(
+      int partition,
+      long version,
+      long term,
+      Member primary,
+      List<Member> members,
+      List<Learner> learners,
+      List<Member> formers,
+      List<Integer> filling,
+      List<Integer> dismissed,
+      Evidence evidence,
+      boolean released,
+      int successor,
+      Solo solo,
+      long forcedAt) {
+    this(
+        partition, version, term, primary, members, learners, formers, filling, dismissed, evidence,
+        released, successor, solo, forcedAt, null);
+  }
+
+  /**
+   * What never changes about a stream.
+   *
+   * @param born the version at which it began
+   */
+  public record OfStream(PartitionRanges partitions, long born) {
+    public static final Codec<OfStream> CODEC = Records.growing(OfStream.class);
+  }
+
+  public Config withStream(@Nullable OfStream its) {
+    return new Config(
+        partition, version, term, primary, members, learners, formers, filling, dismissed, evidence,
+        released, successor, solo, forcedAt, its);
+  }
+
+  /** Those whose entries its log orders. */
+  public PartitionRanges partitions() {
+    return stream == null ? PartitionRanges.range(partition, 1) : stream.partitions;
+  }
 
   /**
    * Where a takeover must look for committed writes.
@@ -307,10 +352,12 @@ public record Config(
 
   /**
    * Whether that one differs at most in what {@link #alike} takes. The partitions of a copyset
-   * mostly are alike, also when a failure changes them.
+   * mostly are alike, also when a failure changes them. No two streams are.
    */
   public boolean isModelOf(Config other) {
-    return hasNodesOf(other)
+    return stream == null
+        && other.stream == null
+        && hasNodesOf(other)
         && other.primary.equals(leader(other.primary.node()))
         && Objects.equals(filling, other.filling)
         && Objects.equals(dismissed, other.dismissed)

@@ -76,6 +76,10 @@ public record Entries(long term, long firstIndex, int count, byte[] bytes) {
 
   /** Takes the bytes of a run from another node, refusing whatever could not be applied. */
   public static Entries parse(byte[] bytes) {
+    return parse(bytes, true);
+  }
+
+  static Entries parse(byte[] bytes, boolean mayHaveSections) {
     Decoder head = new Decoder(bytes);
     long term = head.getLong();
     long firstIndex = head.getVar();
@@ -84,7 +88,7 @@ public record Entries(long term, long firstIndex, int count, byte[] bytes) {
       if (in.getLong() != term || in.getVar() != firstIndex + count) {
         throw new MalformedException("the entries of a run do not follow one another");
       }
-      Entry.skipAfterIndex(in);
+      Entry.skipAfterIndex(in, term, mayHaveSections);
     }
     return new Entries(term, firstIndex, count, bytes);
   }

@@ -8,7 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One position in a partition's log. Indexes count from 1.
+ * One position in a partition's log, or in a stream's. Indexes count from 1.
  *
  * @param wallMillis the cluster's wall time as the primary judged it
  * @param elapsedMillis monotonic time since that primary's previous entry.
@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param note what earlier releases added for a heap service's replicas, or empty
  * @param carried writes that take effect together, here, since they share this entry's changes.
  *     Each has the index that it was given, where an empty entry stands in for it.
+ * @param sections what a stream's partitions have logged here. Such an entry has nothing else.
  */
 public record Entry(
     long term,
@@ -28,13 +29,34 @@ public record Entry(
     @Nullable Write write,
     @Nullable Effect effect,
     byte[] note,
-    List<Entry> carried) {
+    List<Entry> carried,
+    List<Section> sections) {
   private static final int HAS_WRITE = 1;
   private static final int HAS_EFFECT = 2;
   private static final int HAS_NOTE = 4;
   private static final int HAS_CARRIED = 8;
   private static final int HAS_ID_RULES = 16;
+  private static final int HAS_SECTIONS = 32;
   private static final byte[] NO_BYTES = {};
+
+  /** A partition's entry. */
+  public Entry(
+      long term,
+      long index,
+      long wallMillis,
+      long elapsedMillis,
+      @Nullable IdRules idRules,
+      @Nullable Write write,
+      @Nullable Effect effect,
+      byte[] note,
+      List<Entry> carried) {
+    this(term, index, wallMillis, elapsedMillis, idRules, write, effect, note, carried, List.of());
+  }
+
+  /** A stream's entry. It is logged from the third feature level on. */
+  public static Entry ofSections(long term, long index, long wallMillis, List<Section> sections) {
+    return new Entry(term, index, wallMillis, 0, null, null, null, NO_BYTES, List.of(), sections);
+  }
 
   public Entry(long term, long index, long wallMillis, long elapsedMillis, @Nullable Write write) {
     this(term, index, wallMillis, elapsedMillis, null, write, null, NO_BYTES, List.of());
@@ -92,7 +114,8 @@ public record Entry(
             | (effect == null ? 0 : HAS_EFFECT)
             | (note.length == 0 ? 0 : HAS_NOTE)
             | (carried.isEmpty() ? 0 : HAS_CARRIED)
-            | (idRules == null ? 0 : HAS_ID_RULES));
+            | (idRules == null ? 0 : HAS_ID_RULES)
+            | (sections.isEmpty() ? 0 : HAS_SECTIONS));
     if (idRules != null) {
       idRules.encode(out);
     }
@@ -108,6 +131,10 @@ public record Entry(
     if (!carried.isEmpty()) {
       out.putVar(carried.size());
       carried.forEach(each -> each.encode(out));
+    }
+    if (!sections.isEmpty()) {
+      out.putVar(sections.size());
+      sections.forEach(each -> each.encode(out));
     }
   }
 
@@ -136,7 +163,16 @@ public record Entry(
         (parts & HAS_WRITE) == 0 ? null : Write.view(in),
         (parts & HAS_EFFECT) == 0 ? null : Effect.view(in),
         (parts & HAS_NOTE) == 0 ? NO_BYTES : in.getBytes(),
-        (parts & HAS_CARRIED) == 0 ? List.of() : viewCarried(in));
+        (parts & HAS_CARRIED) == 0 ? List.of() : viewCarried(in),
+        (parts & HAS_SECTIONS) == 0 ? List.of() : decodeSections(in, term));
+  }
+
+  private static List<Section> decodeSections(Decoder in, long term) {
+    List<Section> sections = new ArrayList<>();
+    for (int left = in.getCount(); left > 0; left--) {
+      sections.add(Section.decode(in, term));
+    }
+    return sections;
   }
 
   private static @Nullable IdRules viewIdRules(Decoder in, int parts, long elapsedMillis) {
@@ -156,16 +192,22 @@ public record Entry(
 
   /** Passes over an entry, refusing whatever {@link #view} would, and returns its length. */
   public static int skip(Decoder in) {
-    int start = in.skip(Long.BYTES);
+    int start = in.position();
+    long term = in.getLong();
     in.getVar();
-    skipAfterIndex(in);
+    skipAfterIndex(in, term, true);
     return in.position() - start;
   }
 
-  static void skipAfterIndex(Decoder in) {
+  static void skipAfterIndex(Decoder in, long term, boolean mayHaveSections) {
     in.skip(Long.BYTES);
     in.getVar();
     int parts = readParts(in);
+    if (parts == HAS_SECTIONS && !mayHaveSections) {
+      throw new MalformedException("a section has sections");
+    } else if (parts == HAS_SECTIONS) {
+      decodeSections(in, term);
+    }
     if ((parts & HAS_ID_RULES) != 0) {
       IdRules.decode(in);
     }
@@ -185,7 +227,7 @@ public record Entry(
 
   private static int readParts(Decoder in) {
     int parts = in.getByte();
-    if (parts >= 2 * HAS_ID_RULES
+    if (parts > HAS_SECTIONS
         || ((parts & HAS_CARRIED) != 0 && parts != (HAS_CARRIED | HAS_EFFECT))) {
       throw new MalformedException("an entry has unknown parts");
     }
@@ -195,14 +237,24 @@ public record Entry(
   /** About what the entry takes on the wire, for limits. */
   public int weightBytes() {
     int effectBytes = effect == null ? 0 : effect.result().length + effect.length();
-    return 48 + (write == null ? 0 : write.length()) + effectBytes + note.length;
+    int bytes = 48 + (write == null ? 0 : write.length()) + effectBytes + note.length;
+    for (int i = 0; i < sections.size(); i++) {
+      bytes += sections.get(i).run().weightBytes();
+    }
+    return bytes;
   }
 
   /** Traces hold this, so it must not show an array's identity. */
   @Override
   public String toString() {
-    return "Entry[term=%d, index=%d, wallMillis=%d, elapsedMillis=%d, write=%s%s]"
+    return "Entry[term=%d, index=%d, wallMillis=%d, elapsedMillis=%d, write=%s%s%s]"
         .formatted(
-            term, index, wallMillis, elapsedMillis, write, effect == null ? "" : ", " + effect);
+            term,
+            index,
+            wallMillis,
+            elapsedMillis,
+            write,
+            effect == null ? "" : ", " + effect,
+            sections.isEmpty() ? "" : ", " + sections);
   }
 }

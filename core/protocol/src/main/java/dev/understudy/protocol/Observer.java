@@ -22,6 +22,9 @@ public interface Observer {
   /** The log is durable through this position, whose entry or base has that term. */
   default void onLogged(int partition, long index, long term) {}
 
+  /** A stream's primary logs that entry, whose sections say where its partitions have come. */
+  default void onSections(int stream, Entry entry) {}
+
   /** The primary of that term committed through this index. Answers to clients follow. */
   default void onCommitted(Config config, long index, long entryTerm) {}
 

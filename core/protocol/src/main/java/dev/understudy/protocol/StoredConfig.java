@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
 /** What a node keeps of a configuration on its disk, from which lost managers can be rebuilt. */
 public record StoredConfig(Config config) {
   private static final int FORMAT = 2;
+
+  /** A stream's, which has {@link Config#stream} in front. */
+  private static final int STREAM_FORMAT = 3;
+
   private static final Codec<Front> FRONT = Records.codec(Front.class);
   private static final Codec<List<WrittenOff>> WRITTEN_OFF =
       Records.listOf(Records.codec(WrittenOff.class));
@@ -40,7 +44,11 @@ public record StoredConfig(Config config) {
 
   /** Writes a front and a back, without reflection: writes wait for thousands of these. */
   public byte[] toBytes() {
-    Encoder out = new Encoder(192).putByte(FORMAT);
+    Config.OfStream stream = config.stream();
+    Encoder out = new Encoder(192).putByte(stream == null ? FORMAT : STREAM_FORMAT);
+    if (stream != null) {
+      Config.OfStream.CODEC.encode(stream, out);
+    }
     out.putSigned(config.partition()).putSigned(config.version()).putSigned(config.term());
     put(config.primary(), out);
     putLives(config.members(), out);
@@ -94,10 +102,14 @@ public record StoredConfig(Config config) {
     int format = in.getByte();
     if (format == 1) {
       return new StoredConfig(ReleasedFormats.firstConfig(in));
-    } else if (format != FORMAT) {
+    } else if (format != FORMAT && format != STREAM_FORMAT) {
       throw new MalformedException(
-          "a stored configuration has format " + format + ", and this build reads 1 to " + FORMAT);
+          "a stored configuration has format "
+              + format
+              + ", and this build reads 1 to "
+              + STREAM_FORMAT);
     }
+    Config.OfStream stream = format == STREAM_FORMAT ? Config.OfStream.CODEC.decode(in) : null;
     Front front = FRONT.decode(in);
     if (numbersFrom(bytes.length - in.remaining(), bytes) > NUMBERS_IN_BACK) {
       WRITTEN_OFF.decode(in);
@@ -121,7 +133,8 @@ public record StoredConfig(Config config) {
             back.released,
             back.successor,
             back.solo,
-            back.forcedAt));
+            back.forcedAt,
+            stream));
   }
 
   /** Only the last byte of a number lacks the high bit. */

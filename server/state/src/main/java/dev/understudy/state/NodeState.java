@@ -1,6 +1,7 @@
 package dev.understudy.state;
 
 import dev.understudy.protocol.CopyProgress;
+import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.Role;
 import dev.understudy.protocol.Room;
 import dev.understudy.protocol.report.DiskUse;
@@ -26,6 +27,19 @@ public interface NodeState {
 
   /** A partition's state. It opens lazily, and is busy until it has. */
   PartitionState partition(int partition);
+
+  /**
+   * Says that a number is a stream's, before its state is first used in a boot. {@link #partition}
+   * then gives the state that applies its log, and the listener hears of it under that number.
+   */
+  default void onStream(int stream, PartitionRanges partitions) {
+    throw new IllegalStateException("this store cannot hold stream " + stream);
+  }
+
+  /** A partition of such a stream. It is of use until the stream's state is replaced or ends. */
+  default PartitionCalls.InStream inStream(int partition) {
+    throw new IllegalStateException("partition " + partition + " is in no stream here");
+  }
 
   /** Forgets a partition. A later one of that number starts empty. */
   void remove(int partition);

@@ -34,6 +34,7 @@ public final class ConfigList {
   private static final int HAS_WRITTEN_OFF = 8;
   private static final int HAS_RESTARTS = 16;
   private static final int IS_MODEL = 32;
+  private static final int IS_STREAM = 64;
   private static final Codec<Restarts> RESTARTS = Records.codec(Restarts.class);
   private static final Codec<WrittenOff> WRITTEN_OFF = Records.codec(WrittenOff.class);
   private static final Codec<Config.Gap> GAP = Records.codec(Config.Gap.class);
@@ -117,6 +118,7 @@ public final class ConfigList {
       out.putVar(config.evidence().vouchers().size());
       config.evidence().vouchers().forEach(out::putSigned);
       Rarities rarities = Rarities.of(config);
+      Config.OfStream stream = config.stream();
       List<Config.Gap> gaps = config.evidence().gaps();
 
       Openings openings = config.evidence().openings();
@@ -126,7 +128,11 @@ public final class ConfigList {
               | (rarities.isNone() ? 0 : UNUSUAL)
               | (gaps.isEmpty() ? 0 : HAS_GAPS)
               | (hasRestarts ? HAS_RESTARTS : 0)
-              | (end > next ? IS_MODEL : 0));
+              | (end > next ? IS_MODEL : 0)
+              | (stream == null ? 0 : IS_STREAM));
+      if (stream != null) {
+        Config.OfStream.CODEC.encode(stream, out);
+      }
       if (!rarities.isNone()) {
         RARITIES.encode(rarities, out);
       }
@@ -205,6 +211,7 @@ public final class ConfigList {
         floorIndex == 0 ? EntryId.START : new EntryId(head.term - in.getSigned(), floorIndex);
     List<Integer> vouchers = list(in, () -> (int) in.getSigned());
     int flags = in.getByte();
+    Config.OfStream stream = (flags & IS_STREAM) == 0 ? null : Config.OfStream.CODEC.decode(in);
     Rarities rare = (flags & UNUSUAL) == 0 ? Rarities.NONE : RARITIES.decode(in);
     List<Config.Gap> gaps = (flags & HAS_GAPS) == 0 ? List.of() : list(in, () -> GAP.decode(in));
     if ((flags & HAS_WRITTEN_OFF) != 0) {
@@ -230,7 +237,8 @@ public final class ConfigList {
             (flags & RELEASED) != 0,
             rare.successor,
             rare.solo,
-            rare.forcedAt);
+            rare.forcedAt,
+            stream);
     Config[] run = new Config[1 + ((flags & IS_MODEL) == 0 ? 0 : in.getCount())];
     run[0] = first;
     for (int i = 1; i < run.length; i++) {

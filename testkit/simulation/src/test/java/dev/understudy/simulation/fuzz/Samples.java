@@ -4,6 +4,7 @@ import dev.understudy.emulator.SeededRandom;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.Write;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
@@ -50,6 +51,8 @@ final class Samples {
       return new Write(number(), number(), number(), number(), (byte[]) of(byte[].class));
     } else if (named == Entry.class) {
       return entry(number(), number());
+    } else if (named == PartitionRanges.class) {
+      return PartitionRanges.of(random.ints(5, 0, 12).toArray());
     } else if (named == Entries.class) {
       return run();
     } else if (named.isEnum()) {

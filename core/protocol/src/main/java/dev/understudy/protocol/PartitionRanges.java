@@ -1,0 +1,98 @@
+package dev.understudy.protocol;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * A set of partitions that is not empty.
+ *
+ * @param runs ascending, and no two touch
+ */
+public record PartitionRanges(List<Run> runs) {
+  /**
+   * Partitions with consecutive numbers.
+   *
+   * @param before how many of the set come before them
+   */
+  public record Run(int first, int count, int before) {
+    private long end() {
+      return (long) first + count;
+    }
+  }
+
+  public PartitionRanges {
+    runs = List.copyOf(runs);
+    boolean isSound = !runs.isEmpty();
+    Run last = new Run(-1, 0, 0);
+    for (Run run : runs) {
+      isSound &= run.first > last.end() && run.count > 0 && run.end() <= Integer.MAX_VALUE;
+      isSound &= run.before == last.before + last.count;
+      last = run;
+    }
+    if (!isSound) {
+      throw new IllegalArgumentException("no set of partitions has the runs " + runs);
+    }
+  }
+
+  public static PartitionRanges range(int first, int count) {
+    return new PartitionRanges(List.of(new Run(first, count, 0)));
+  }
+
+  /** They may come in any order. */
+  public static PartitionRanges of(int... partitions) {
+    int[] sorted = Arrays.stream(partitions).sorted().distinct().toArray();
+    List<Run> runs = new ArrayList<>();
+    for (int start = 0, end = 1; end <= sorted.length; end++) {
+      if (end == sorted.length || sorted[end] != sorted[end - 1] + 1) {
+        runs.add(new Run(sorted[start], end - start, start));
+        start = end;
+      }
+    }
+    return new PartitionRanges(runs);
+  }
+
+  public int size() {
+    Run last = runs.get(runs.size() - 1);
+    return last.before + last.count;
+  }
+
+  public int first() {
+    return runs.get(0).first;
+  }
+
+  public boolean contains(int partition) {
+    return indexOf(partition) >= 0;
+  }
+
+  /** How many of the set come before that partition, or -1 if it is not in the set. */
+  public int indexOf(int partition) {
+    for (int low = 0, high = runs.size() - 1; low <= high; ) {
+      int middle = (low + high) >>> 1;
+      Run run = runs.get(middle);
+      if (partition < run.first) {
+        high = middle - 1;
+      } else if (partition >= run.end()) {
+        low = middle + 1;
+      } else {
+        return run.before + partition - run.first;
+      }
+    }
+    return -1;
+  }
+
+  /** In ascending order. */
+  public IntStream stream() {
+    return runs.stream().flatMapToInt(run -> IntStream.range(run.first, run.first + run.count));
+  }
+
+  /** As in {@code 0-99, 120}. */
+  @Override
+  public String toString() {
+    return runs.stream()
+        .map(run -> run.first + (run.count == 1 ? "" : "-" + (run.end() - 1)))
+        .collect(Collectors.joining(", "));
+  }
+}

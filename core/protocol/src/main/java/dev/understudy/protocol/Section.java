@@ -1,0 +1,28 @@
+package dev.understudy.protocol;
+
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.MalformedException;
+
+/**
+ * A run of one partition's entries, within an entry of its stream. They have the stream's term, and
+ * the partition's own indexes.
+ *
+ * @param termBefore that of the partition's entry before the run, or 0 if there is none
+ */
+public record Section(int partition, long termBefore, Entries run) {
+  void encode(Encoder out) {
+    out.putVar(partition).putVar(run.term() - termBefore).putBytes(run.bytes());
+  }
+
+  /** Takes the term of the stream's entry. */
+  static Section decode(Decoder in, long term) {
+    int partition = in.getVarInt();
+    long termBefore = term - in.getVar();
+    Entries run = Entries.parse(in.getBytes(), false);
+    if (run.term() != term) {
+      throw new MalformedException("a section is not of its entry's term");
+    }
+    return new Section(partition, termBefore, run);
+  }
+}
