@@ -44,7 +44,12 @@ public final class Chain {
     }
 
     Place place() {
-      return new Place(id, keyHash, position, lastAnswered >= position - 1, reads, condition);
+      return new Place(id, keyHash, position, isNext(), reads, condition);
+    }
+
+    /** Whether all before it are settled. */
+    boolean isNext() {
+      return lastAnswered >= position - 1;
     }
 
     void onDone(Outcome outcome) {

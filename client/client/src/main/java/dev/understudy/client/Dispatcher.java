@@ -115,6 +115,9 @@ final class Dispatcher implements NodeConnection.Listener {
     if (link != null && passes) {
       lane.send(call, link, now);
     } else if (link != null) {
+      if (call.chained == null || call.chained.isNext()) {
+        link.outbox.giveUps.onStarted(call, now);
+      }
       offer(lane, link, now);
     }
     if (lane.doubtsRoute && lane.nextLocateNanos == 0) {
@@ -242,6 +245,9 @@ final class Dispatcher implements NodeConnection.Listener {
       lane.onSuccess(call, links.recentNanos);
       long tookNanos = links.recentNanos - call.sentNanos;
       links.pace.onAnswered(tookNanos);
+      if (!call.callback.isWanted()) {
+        link.outbox.giveUps.onGivenUp(call, links.recentNanos);
+      }
       link.outbox.onAnswered(
           tookNanos, shedder.patienceNanos(links.recentNanos), links.recentNanos);
       call.keepResultIfWanted(response.body().length);
@@ -438,6 +444,7 @@ final class Dispatcher implements NodeConnection.Listener {
     } else if (call.chained != null && call.chained.isBehindFailure()) {
       drop(call, BEHIND_FAILURE);
     } else if (!call.callback.isWanted()) {
+      Objects.requireNonNull(lane.target).outbox.giveUps.onGivenUp(call, now);
       drop(call, "its caller has gone");
     } else {
       redateIfStale(call, now);

@@ -198,6 +198,10 @@ final class Lane {
     return unsent > 0;
   }
 
+  boolean holdsUnsent(Call call) {
+    return call.link == null && (call.older != null || call == oldest);
+  }
+
   Call firstUnsent() {
     return Objects.requireNonNull(firstUnsent);
   }

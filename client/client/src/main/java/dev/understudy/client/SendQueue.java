@@ -31,6 +31,8 @@ final class SendQueue {
 
   boolean isDue;
 
+  final GiveUps giveUps = new GiveUps();
+
   private long latestTookNanos;
 
   private final PriorityQueue<Turn> turns = new PriorityQueue<>(1);
@@ -64,7 +66,8 @@ final class SendQueue {
   void onAnswered(long tookNanos, long patienceNanos, long now) {
     answeredNanos = now;
     latestTookNanos = tookNanos;
-    window.onAnswered(tookNanos, inUse, patienceNanos, now);
+    long mostNanos = giveUps.areLasting(now) ? GiveUps.PATIENCE_NANOS : Long.MAX_VALUE;
+    window.onAnswered(tookNanos, inUse, Math.min(mostNanos, patienceNanos), now);
   }
 
   void onTimedOut() {
@@ -113,32 +116,53 @@ final class SendQueue {
     return turns.isEmpty();
   }
 
-  @SuppressWarnings("ReferenceEquality") // An equal turn may be on another link.
   void send(NodeConnection link, long now) {
     List<Lane> sated = new ArrayList<>(0);
     while (movingCalls < window.calls() && !turns.isEmpty()) {
-      Turn turn = turns.remove();
-      Lane lane = turn.lane;
-      if (lane.turn == turn) {
-        lane.setTurn(null);
-        Turn next = turns.peek();
-        long last = next == null ? Long.MAX_VALUE : next.serial + RUN_SERIALS;
-        while (lane.hasUnsent()
-            && lane.firstUnsent().serial <= last
-            && lane.maySend(now)
-            && hasRoomFor(lane)) {
-          lane.send(lane.firstUnsent(), link, now);
-        }
-        if (hasRoomFor(lane)) {
-          offer(lane, now);
-        } else {
-          sated.add(lane);
-        }
+      int open = link.openCalls;
+      Call newest = giveUps.takeNewest(now);
+      if (newest != null) {
+        sendOutOfTurn(newest, link, now);
+      } else {
+        sendInTurn(turns.remove(), link, sated, now);
+      }
+      if (link.openCalls > open) {
+        giveUps.onSent(newest == null);
       }
     }
     sated.forEach(lane -> offer(lane, now));
+    giveUps.trim();
     inUse = movingCalls;
     hasBacklog = !turns.isEmpty();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An equal turn may be on another link.
+  private void sendInTurn(Turn turn, NodeConnection link, List<Lane> sated, long now) {
+    Lane lane = turn.lane;
+    if (lane.turn == turn) {
+      lane.setTurn(null);
+      Turn next = turns.peek();
+      int run = giveUps.areLasting(now) ? 0 : RUN_SERIALS;
+      long last = next == null ? Long.MAX_VALUE : next.serial + run;
+      while (lane.hasUnsent()
+          && lane.firstUnsent().serial <= last
+          && lane.maySend(now)
+          && hasRoomFor(lane)) {
+        lane.send(lane.firstUnsent(), link, now);
+      }
+      if (hasRoomFor(lane)) {
+        offer(lane, now);
+      } else {
+        sated.add(lane);
+      }
+    }
+  }
+
+  private void sendOutOfTurn(Call call, NodeConnection link, long now) {
+    Lane lane = call.lane;
+    if (lane.holdsUnsent(call) && lane.target == link && lane.maySend(now) && hasRoomFor(lane)) {
+      lane.send(call, link, now);
+    }
   }
 
   private boolean hasRoomFor(Lane lane) {

@@ -19,6 +19,10 @@ public final class Conversation {
     }
   }
 
+  public void hangUp() {
+    socket.closedByClient = true;
+  }
+
   public int unreadReplies() {
     return socket.replies.size();
   }
