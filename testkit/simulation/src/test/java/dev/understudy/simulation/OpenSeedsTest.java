@@ -20,7 +20,8 @@ class OpenSeedsTest {
   @Test
   @ExpectedToFail(value = "the archive stands still for 33 s", with = "the archive has stood still")
   void anArchiveKeepsUpOverLinksThatLoseTwoPacketsInFive() {
-    assertNeverShows("the archive has stood still", 2_100_044_841, 10);
+    // About one timing in fifty shows it, so the search starts at one that did.
+    assertNeverShows("the archive has stood still", 2_100_044_841, 2_100_044_887, 100);
   }
 
   @Test
@@ -144,7 +145,11 @@ class OpenSeedsTest {
 
   /** Any other failure throws what no mark expects. */
   private static void assertNeverShows(String known, long drawn, int timings) {
-    for (long seed = drawn; seed < drawn + timings; seed++) {
+    assertNeverShows(known, drawn, drawn, timings);
+  }
+
+  private static void assertNeverShows(String known, long drawn, long first, int timings) {
+    for (long seed = first; seed < first + timings; seed++) {
       List<String> found = violations(drawn, seed);
       if (!found.stream().allMatch(each -> each.contains(known))) {
         throw new IllegalStateException("seed " + seed + ": " + found);
