@@ -289,6 +289,8 @@ final class Leadership implements NodeLinks.Listener {
     } else if (message instanceof ReportMessage.Propose propose) {
       planner.propose(view.life(), propose.proposal());
       pusher.introduce(link);
+    } else if (message instanceof ReportMessage.HandOver request) {
+      planner.onHandOver(view, request);
     } else if (message instanceof ReportMessage.Complaints complaints) {
       onComplaints(view, complaints.suspicions(), agenda.now());
     } else if (message instanceof ReportMessage.Confirm confirm

@@ -7,9 +7,16 @@ package dev.understudy.manager;
  * @param copiesPerNode full copies that one node may send, and receive, at a time
  * @param copiesPerRack full copies that may leave, and enter, one rack at a time
  * @param rebalance whether primaries and replicas are evened out unasked
+ * @param balanceByWait whether the nodes decide which primaries move. The nodes' option of that
+ *     name says what it gains, and why it is off.
  */
-public record Policy(long copyDelayNanos, int copiesPerNode, int copiesPerRack, boolean rebalance) {
-  public static final Policy DEFAULTS = new Policy(60_000_000_000L, 4, 200, true);
+public record Policy(
+    long copyDelayNanos,
+    int copiesPerNode,
+    int copiesPerRack,
+    boolean rebalance,
+    boolean balanceByWait) {
+  public static final Policy DEFAULTS = new Policy(60_000_000_000L, 4, 200, true, false);
 
   public Policy {
     if (copyDelayNanos < 0 || copiesPerNode < 1 || copiesPerRack < 1) {

@@ -4,6 +4,7 @@ import dev.understudy.conversion.Converter;
 import dev.understudy.env.Environment;
 import dev.understudy.log.NodeLog;
 import dev.understudy.log.SharedLog;
+import dev.understudy.node.balance.PrimaryBalancer;
 import dev.understudy.node.calls.CallMeter;
 import dev.understudy.node.calls.Calls;
 import dev.understudy.node.calls.RestoreCalls;
@@ -230,6 +231,8 @@ public final class Node {
     /** Null unless the service has events. */
     private @Nullable ConsumerGroups consumers;
 
+    private @Nullable PrimaryBalancer balancer;
+
     Running(Switchboard switchboard, NodeLog log, NodeState state) {
       this.log = log;
       this.state = state;
@@ -398,6 +401,7 @@ public final class Node {
                   : parts.clock().undisputedMillis(millis));
       parts.clock().onTick(options.timing().tickNanos());
       replicas = new Replicas(parts, budget, bootNanos, version, provenBoots, this::onRouteChanged);
+      balancer = options.balancesByWait() ? new PrimaryBalancer(replicas.host) : null;
       Schema own = service.description();
       startWorkFor(own);
       startWorkFor(Schema.decode(schema));
@@ -508,6 +512,9 @@ public final class Node {
           .space()
           .onTick(parts.clock().turnNanos(), options.loops(), parts.switchboard().level())) {
         parts.managers().reportSoon();
+      }
+      if (balancer != null) {
+        balancer.onTick();
       }
       Objects.requireNonNull(replicas).onTick(health());
       Objects.requireNonNull(calls).onTick();

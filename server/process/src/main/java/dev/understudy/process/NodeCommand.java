@@ -104,7 +104,8 @@ public final class NodeCommand implements Callable<Integer> {
                         server.managers(),
                         Tuning.timing(settings),
                         memory.fit(Tuning.log(settings)),
-                        state))
+                        state,
+                        Tuning.balancesByWait(settings)))
             .toList();
     String name = NodeIds.processName(id);
     long turnGapNanos = settings.number("turn_gap", Pacing.DEFAULT_LONGEST_GAP_NANOS);

@@ -83,7 +83,12 @@ public final class Tuning {
         settings.number("copy_delay", usual.copyDelayNanos()),
         usual.copiesPerNode(),
         usual.copiesPerRack(),
-        usual.rebalance());
+        usual.rebalance(),
+        balancesByWait(settings));
+  }
+
+  public static boolean balancesByWait(Settings settings) {
+    return settings.flag("balance_by_wait", Policy.DEFAULTS.balanceByWait());
   }
 
   public static ClusterPlan plan(

@@ -111,7 +111,8 @@ public final class EmulatedCluster implements Targets.View {
                       managerAddresses,
                       timing,
                       log,
-                      ownStateSettings.getOrDefault(node, state)),
+                      ownStateSettings.getOrDefault(node, state),
+                      Tuning.balancesByWait(scenario.settings())),
                   machine,
                   env);
       nodes.add(host(prefix + "node:" + node, fleet.rackOf(node), fleet.loops(), program));

@@ -252,6 +252,15 @@ public sealed interface ReportMessage {
     }
   }
 
+  /**
+   * Asks that a member lead these partitions in the sender's place. It is not repeated, and needs
+   * level 3.
+   *
+   * @param waitMillis how long the sender's calls wait, or 0 if it only evens out the counts
+   */
+  record HandOver(int successor, List<Integer> partitions, long waitMillis)
+      implements ReportMessage {}
+
   /** The node holds a configuration that the managers have forgotten. */
   record Newer(Config held) implements ReportMessage {}
 
@@ -413,6 +422,7 @@ public sealed interface ReportMessage {
           .with(46, Cleared.class)
           .with(47, Rival.class)
           .with(48, Replaced.class)
+          .with(86, HandOver.class)
           .with(90, AskStock.class)
           .with(91, Stock.class)
           .with(80, Steps.class);

@@ -26,12 +26,15 @@ final class Balancer {
   private final Fleet fleet;
   private final Handovers handovers;
   private final Repairs repairs;
+  private final AskedHandovers askedHandovers;
   private final Loads loads;
   private final PrimaryOffload primaryOffload;
   private final Growth growth = new Growth();
   private long dueNanos;
 
-  Balancer(PartitionFacts facts, Handovers handovers, Repairs repairs) {
+  Balancer(
+      PartitionFacts facts, Handovers handovers, Repairs repairs, AskedHandovers askedHandovers) {
+    this.askedHandovers = askedHandovers;
     this.facts = facts;
     this.fleet = facts.fleet;
     this.handovers = handovers;
@@ -52,7 +55,10 @@ final class Balancer {
 
   /** Starts some moves if it is time. Each started draft goes to the callback at once. */
   void act(Round round, Consumer<Draft> started) {
-    primaryOffload.act(round, started);
+    boolean movesPrimaries = !askedHandovers.areInUse();
+    if (movesPrimaries) {
+      primaryOffload.act(round, started);
+    }
     long now = facts.agenda.now();
     if (now < dueNanos) {
       return;
@@ -68,7 +74,12 @@ final class Balancer {
         facts
             .state
             .placement()
-            .moves(limit, partition -> isMovable(partition, round, isCalm), isCalm, evenOut);
+            .moves(
+                limit,
+                partition -> isMovable(partition, round, isCalm),
+                isCalm,
+                evenOut,
+                movesPrimaries);
     for (Move move : moves) {
       if (isCalm.test(move.to())) {
         Draft draft = round.draft(move.partition());

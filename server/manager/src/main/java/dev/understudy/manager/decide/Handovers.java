@@ -76,22 +76,35 @@ final class Handovers {
     askedNanos.put(draft.partition, facts.agenda.now());
   }
 
+  /** The same, if that node could lead now. */
+  boolean tryStart(Draft draft, int successor) {
+    Member member = Member.on(successor, draft.members());
+    boolean starts =
+        member != null
+            && facts.isLed(draft)
+            && isAble(draft, member, facts.view(draft.primary()))
+            && !facts.cutPairs.isDoubted(successor, draft.members());
+    if (starts) {
+      start(draft, successor);
+    }
+    return starts;
+  }
+
+  private boolean isAble(Draft draft, Member member, NodeView primary) {
+    NodeView view = facts.view(member);
+    return view != primary
+        && facts.isSound(draft, member)
+        && view.health() == Health.UP
+        && !draft.dismissed.contains(member.node())
+        && (!view.record().draining() || primary.health() != Health.UP)
+        && member.node() != draft.outgoing
+        && facts.mayLead(draft, member.node())
+        && (facts.canRun(draft, member.node()) || !primary.record().isAccepting())
+        && !facts.fleet.isMute(view);
+  }
+
   private void offer(Draft draft, NodeView primary) {
-    List<Member> able =
-        PartitionFacts.those(
-            draft.members(),
-            each -> {
-              NodeView view = facts.view(each);
-              return view != primary
-                  && facts.isSound(draft, each)
-                  && view.health() == Health.UP
-                  && !draft.dismissed.contains(each.node())
-                  && (!view.record().draining() || primary.health() != Health.UP)
-                  && each.node() != draft.outgoing
-                  && facts.mayLead(draft, each.node())
-                  && (facts.canRun(draft, each.node()) || !primary.record().isAccepting())
-                  && !facts.fleet.isMute(view);
-            });
+    List<Member> able = PartitionFacts.those(draft.members(), each -> isAble(draft, each, primary));
     if (able.isEmpty() || facts.fleet.isMute(primary)) {
       facts.agenda.reviewAt(draft.partition, facts.agenda.now() + RETRY_NANOS);
     } else {

@@ -219,6 +219,11 @@ public final class Planner {
     }
   }
 
+  public void onHandOver(NodeView view, ReportMessage.HandOver request) {
+    Member asking = view.life();
+    submit(round -> reviews.askedHandovers.start(asking, request, round));
+  }
+
   /** Takes the damage that a node found, and calls back once that is committed. */
   public void onDamage(NodeView view, List<Integer> damaged, Runnable then) {
     if (damaged.isEmpty()) {

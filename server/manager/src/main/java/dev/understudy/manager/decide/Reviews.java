@@ -17,6 +17,7 @@ final class Reviews {
   private static final long LONGEST_ROUND_NANOS = 100_000_000L;
 
   final CopySlots slots;
+  final AskedHandovers askedHandovers;
 
   private final PartitionFacts facts;
   private final ClusterState state;
@@ -52,9 +53,10 @@ final class Reviews {
     succession = new Succession(facts);
     dismissals = new Dismissals(facts);
     handovers = new Handovers(facts);
+    askedHandovers = new AskedHandovers(facts, holds, handovers, policy);
     slots = new CopySlots(fleet, agenda, policy);
     repairs = new Repairs(facts, slots, policy);
-    balancer = new Balancer(facts, handovers, repairs);
+    balancer = new Balancer(facts, handovers, repairs, askedHandovers);
     for (int partition : state.isLaidOut() ? state.unsettled() : new int[0]) {
       slots.track(new Draft(state.config(partition), state.notes(partition)));
       agenda.review(partition);

@@ -240,7 +240,7 @@ public final class Placement {
    * first. Any of them may be ignored. A call looks at every node once.
    */
   public List<Move> moves(int limit, IntPredicate movable) {
-    return moves(limit, movable, node -> true, true);
+    return moves(limit, movable, node -> true, true, true);
   }
 
   /**
@@ -248,8 +248,10 @@ public final class Placement {
    *
    * @param calm the nodes that may be given a replica which could as well stay where it is
    * @param evenOut whether replicas may be copied just to even out their numbers
+   * @param evenPrimaries whether primaries may be moved for that
    */
-  public List<Move> moves(int limit, IntPredicate movable, IntPredicate calm, boolean evenOut) {
+  public List<Move> moves(
+      int limit, IntPredicate movable, IntPredicate calm, boolean evenOut, boolean evenPrimaries) {
     for (Move move : proposed) {
       if (!started.contains(move.partition())) {
         leavers.remove(move.partition());
@@ -268,7 +270,9 @@ public final class Placement {
     replicas.drain();
     new SpaceMoves(holdings, choice, plan).relieve();
     loadMoves.relieve(plan, heat);
-    primaries.balance();
+    if (evenPrimaries) {
+      primaries.balance();
+    }
     replicas.spread();
     if (evenOut) {
       replicas.balance();

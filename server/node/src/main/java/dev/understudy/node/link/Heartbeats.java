@@ -8,6 +8,7 @@ import java.util.List;
  * Decides when one link's heartbeats leave, so that they share their frames with other messages.
  */
 final class Heartbeats {
+  private final Links links;
   private final Environment env;
   private final long periodNanos;
   private final Link link;
@@ -21,6 +22,7 @@ final class Heartbeats {
   private long receivedNanos;
 
   Heartbeats(Links links, Link link) {
+    this.links = links;
     env = links.env;
     periodNanos = links.timing.heartbeatNanos();
     this.link = link;
@@ -103,6 +105,9 @@ final class Heartbeats {
       sendRiders();
       sentNanos = env.nanos();
       link.send(link.heartbeat(sentNanos, urgent));
+      if (links.load != null) {
+        link.send(links.load);
+      }
     }
   }
 

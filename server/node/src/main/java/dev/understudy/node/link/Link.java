@@ -9,6 +9,7 @@ import dev.understudy.protocol.Room;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries the messages of all partitions that this node shares with one peer. It passes what
@@ -79,6 +80,11 @@ public final class Link implements Channel.Handler<PeerMessage> {
 
   public boolean isSaturated() {
     return news.health() == Health.SATURATED;
+  }
+
+  /** What the peer last said of its load, if it says that. */
+  public PeerMessage.@Nullable Load load() {
+    return news.load;
   }
 
   /** The longest window of request ids that the peer has room for. */
@@ -249,6 +255,8 @@ public final class Link implements Channel.Handler<PeerMessage> {
     watch.onSpoke();
     if (message instanceof Heartbeat beat) {
       onHeartbeat(beat);
+    } else if (message instanceof PeerMessage.Load load) {
+      news.load = load;
     } else if (message instanceof PeerMessage.Seal seal) {
       fate.onSeal(remote, seal.value());
     } else if (message instanceof PeerMessage.OfManagers errand) {

@@ -37,6 +37,7 @@ public final class Links {
   final SilenceTimeout silenceTimeout;
   final ClockWatch clocks = new ClockWatch(this);
   PeerMessage.Health health = PeerMessage.Health.WELL;
+  PeerMessage.@Nullable Load load;
 
   /** When this node's own link last looked full, on the awake clock. */
   long mostCongestedAt;
@@ -173,7 +174,12 @@ public final class Links {
     return byPeer.get(peer);
   }
 
-  Collection<Link> all() {
+  /** Has the heartbeats bring that from now on. */
+  public void announce(PeerMessage.Load own) {
+    load = own;
+  }
+
+  public Collection<Link> all() {
     return byPeer.values();
   }
 

@@ -100,6 +100,15 @@ public sealed interface PeerMessage {
     }
   }
 
+  /**
+   * Goes with each heartbeat of a node that takes primaries from its peers. It needs the third
+   * feature level.
+   *
+   * @param queueMicros how long a call has lately waited there before it had run
+   * @param busyPercent of its busiest thread
+   */
+  record Load(long queueMicros, int busyPercent, int primaries) implements PeerMessage {}
+
   /** Between a node that reaches no leader and a peer that does. See {@link GoBetween}. */
   sealed interface OfManagers extends PeerMessage {}
 
@@ -259,6 +268,7 @@ public sealed interface PeerMessage {
           .with(15, Replaced.class)
           .with(80, Seal.class)
           .with(85, Filler.class)
+          .with(86, Load.class)
           .with(90, Lacks.class, RoleCodecs::encodeLacks, RoleCodecs::decodeLacks)
           .with(91, Missed.class, EntryCodecs::encodeMissed, EntryCodecs::decodeMissed);
 

@@ -11,11 +11,14 @@ final class PeerNews {
   private DiskNews disk = DiskNews.NONE;
   private @Nullable ClockReading clock;
 
+  PeerMessage.@Nullable Load load;
+
   /** On the awake clock. */
   private long syncedAt;
 
   void onOpen() {
     clock = null;
+    load = null;
     health = Health.WELL;
     disk = DiskNews.NONE;
   }

@@ -11,11 +11,26 @@ public final class RunTimes {
 
   private long medianNanos;
   private long unsampledNanos;
+  private long meanNanos;
+  private long sumNanos;
+  private int samples;
 
   public void add(long nanos) {
     long stepNanos = Math.max(LEAST_STEP_NANOS, medianNanos / 4);
     medianNanos += Math.max(-stepNanos, Math.min(stepNanos, nanos - medianNanos));
     unsampledNanos = 0;
+    sumNanos += nanos;
+    samples++;
+  }
+
+  /** The mean of those that were timed since the last call, or else that call's. */
+  public long latestNanos() {
+    if (samples > 0) {
+      meanNanos = sumNanos / samples;
+      sumNanos = 0;
+      samples = 0;
+    }
+    return medianNanos == 0 ? 0 : meanNanos;
   }
 
   /** It is forgotten once no write has run for a while. */
