@@ -4,11 +4,14 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.api.Cursor;
 import dev.understudy.client.Client;
 import dev.understudy.client.groups.Losses;
 import dev.understudy.service.consumers.ConsumerMessage.Kind;
+import dev.understudy.service.consumers.EventId;
 import dev.understudy.service.consumers.GroupCommand;
 import dev.understudy.service.consumers.GroupSettings;
+import dev.understudy.service.events.StoredEvent;
 import dev.understudy.simulation.TestConsumer.Got;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +64,18 @@ final class TokenConsumers {
     return consumer;
   }
 
+  private List<Got> eventsOf(String key, Client client) {
+    Follower reader = new Follower(client, key, Cursor.OLDEST);
+    regions.run(ofSeconds(2));
+    reader.stop();
+    List<Got> events = new ArrayList<>();
+    for (Cursor cursor : reader.cursors) {
+      EventId id = EventId.of(new StoredEvent(key, cursor, new byte[0]));
+      events.add(new Got(key, reader.values.get(events.size()), id.toString()));
+    }
+    return events;
+  }
+
   void finishAndCheck(TokenUsers users, Move move) {
     String seed = "seed " + regions.world.seed();
     Client client = regions.clientOf(regions.standby);
@@ -76,10 +91,15 @@ final class TokenConsumers {
     for (int key = 0; key < Tokens.KEYS; key++) {
       String name = "" + key;
       List<Long> kept = users.list(key, "added");
-      List<Object> got =
-          all.stream().filter(each -> each.key().equals(name)).map(Got::value).toList();
-      // A token that came under two ids would be there twice.
-      assertEquals(kept, got.stream().filter(kept::contains).toList(), seed + ", key " + key);
+      // A write that was given up and then retried has had two events, of which one is there.
+      List<Got> stored = eventsOf(name, client);
+      assertEquals(kept, stored.stream().map(Got::value).toList(), seed + ", key " + key);
+      assertEquals(stored, all.stream().filter(stored::contains).toList(), seed);
+      assertTrue(
+          early.stream()
+              .filter(each -> each.key().equals(name) && kept.contains(each.value()))
+              .allMatch(stored::contains),
+          seed + ": an id has changed");
       poisoned += key < POISONED_KEYS && kept.contains(1L) ? 1 : 0;
     }
     for (Got each : early.stream().filter(first.fails.negate()).toList()) {

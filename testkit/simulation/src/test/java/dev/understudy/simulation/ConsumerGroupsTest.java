@@ -233,6 +233,19 @@ class ConsumerGroupsTest {
   }
 
   @Test
+  void nearlyFullDisksKeepNothingForAnAbsentGroup() {
+    begin(Herald.Forgetful.class, 1, GroupSettings.DEFAULTS);
+    rig.nodes.forEach(node -> node.drive().resize(10_000_000_000L));
+    tellEach(8, "held");
+    rig.run(20);
+    assertEquals(0, standing().dropped());
+    rig.nodes.forEach(node -> node.drive().holdBallast(9_700_000_000L));
+    rig.run(20);
+    assertEquals(3, rig.status().nearlyFull());
+    assertEquals(8, standing().dropped());
+  }
+
+  @Test
   void aDestroyedGroupEndsItsConsumersAndLeavesNothingToTheNext() {
     begin(Herald.Lasting.class, 1, new GroupSettings(2000, 0, 0));
     TestConsumer consumer = consume(newMachine(), Kind.HANDLER);
