@@ -106,6 +106,9 @@ final class SimulationRun implements Injector.Listener {
     if (recovers() || comparesRows()) {
       processObserver.checkers.expectRecoveries();
     }
+    if (erases()) {
+      processObserver.checkers.expectErasures();
+    }
     if (recovers()) {
       load.revise(
           request ->

@@ -58,6 +58,7 @@ public final class Checkers {
   private @Nullable TimersOnce timers;
   private @Nullable EventsInOrder events;
   private @Nullable MessagesOnce messages;
+  private @Nullable ErasedForGood erasures;
   private IntConsumer onNoSpace = partition -> {};
   private final LongSupplier clock;
   private final Verdicts verdicts;
@@ -153,6 +154,11 @@ public final class Checkers {
   public MessagesOnce expectMessages(long fullBytes, Function<byte[], String> describeCall) {
     messages = new MessagesOnce(configurations.partitions(), fullBytes, describeCall, verdicts);
     return messages;
+  }
+
+  /** The same if an operator may erase keys. */
+  public void expectErasures() {
+    erasures = new ErasedForGood(configurations.partitions(), verdicts);
   }
 
   /** Whether an entry is in the partition's history as it now stands. */
@@ -310,6 +316,9 @@ public final class Checkers {
     if (messages != null) {
       messages.onFirstApplied(partition, entry, applied.nanos);
     }
+    if (erasures != null) {
+      erasures.onFirstApplied(partition, entry);
+    }
     for (Execution each : applied.executed) {
       once.onExecuted(partition, entry, idDigestOf(each.write), each.resultDigest);
       if (!each.dropped) {
@@ -333,6 +342,9 @@ public final class Checkers {
     }
     if (messages != null) {
       messages.onForked(partition, left, all.subList(left.size(), all.size()));
+    }
+    if (erasures != null) {
+      erasures.onForked(partition, left);
     }
     recovery.fork(first).forEach(kept -> once.remember(partition, kept.idDigest(), kept.result()));
     order.forget(recovery::isGone);
