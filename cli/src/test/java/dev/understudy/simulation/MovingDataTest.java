@@ -46,15 +46,18 @@ class MovingDataTest {
   /** Planted bugs rely on what these stand for. */
   private static final long LAST_SEED_WITHOUT_CONSUMERS = 16;
 
+  private static final long LAST_SEED_WITHOUT_ERASURES = 20;
+
   @TempDir private Path directory;
   private TwoRegions regions;
   private Random random;
   private TokenUsers users;
   private TokenJob job;
   private @Nullable TokenConsumers consumers;
+  private @Nullable TokenErasures erasures;
 
   static LongStream seeds() {
-    return LongStream.rangeClosed(Long.getLong("moving.from", 1), Long.getLong("moving.to", 20));
+    return LongStream.rangeClosed(Long.getLong("moving.from", 1), Long.getLong("moving.to", 22));
   }
 
   private void begin(long seed) {
@@ -64,16 +67,20 @@ class MovingDataTest {
     users = new TokenUsers(regions);
     job = new TokenJob(regions);
     consumers = seed > LAST_SEED_WITHOUT_CONSUMERS ? new TokenConsumers(regions) : null;
+    erasures = seed > LAST_SEED_WITHOUT_ERASURES ? new TokenErasures(regions) : null;
     for (TwoRegions.Region region : List.of(regions.source, regions.standby)) {
       perhapsSetWrong(region.cluster.nodes.get(random.nextInt(3)).loops.get(0));
     }
     runUpTo(6000);
   }
 
-  private void finishAndCheck(TokenConsumers.Move move) {
+  private void finishAndCheck(TokenConsumers.Move move, long throughMillis) {
     job.finishAndCheck(users);
     if (consumers != null) {
       consumers.finishAndCheck(users, move);
+    }
+    if (erasures != null) {
+      erasures.finishAndCheck(throughMillis);
     }
   }
 
@@ -200,7 +207,7 @@ class MovingDataTest {
     assertTrue(
         isClockWrong || restore.throughMillis() >= askedMillis - SKEW_MILLIS,
         "seed " + seed + ": it falls short by " + (askedMillis - restore.throughMillis()));
-    finishAndCheck(TokenConsumers.Move.RESTORE);
+    finishAndCheck(TokenConsumers.Move.RESTORE, restore.throughMillis());
   }
 
   /** Writes each partition's commands in their order. */
@@ -257,7 +264,7 @@ class MovingDataTest {
     } else {
       users.assertNothingLost();
     }
-    finishAndCheck(TokenConsumers.Move.PLANNED);
+    finishAndCheck(TokenConsumers.Move.PLANNED, Long.MAX_VALUE);
   }
 
   @ParameterizedTest
@@ -281,6 +288,6 @@ class MovingDataTest {
     users.stop();
     users.assertRetriesRunNothing();
     users.assertLostOnly(stakes, toldMillis);
-    finishAndCheck(TokenConsumers.Move.FORCED);
+    finishAndCheck(TokenConsumers.Move.FORCED, stakes.throughMillis());
   }
 }
