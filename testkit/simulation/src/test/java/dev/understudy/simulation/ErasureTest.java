@@ -1,5 +1,7 @@
 package dev.understudy.simulation;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import dev.understudy.emulator.Machine;
 import static dev.understudy.simulation.TestConsumer.GROUP;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -470,6 +472,44 @@ class ErasureTest {
         assertThrows(IllegalArgumentException.class, () -> Services.bind(OnTheHeap.class))
             .getMessage();
     assertTrue(mistake.contains("cannot have an Eraser"), mistake);
+  }
+
+  /** Partitions share files, of which others keep using some parts and replacing the rest. */
+  @ParameterizedTest
+  @ValueSource(strings = {"memory", "disk"})
+  void deletedBytesLeaveEveryDiskWithinTheAge(String store) {
+    try (Story story =
+        new Story(1, "fleet.partitions", 12, "settings.store", store, "settings.log_age", "20s")) {
+      IntStream.range(0, 60).forEach(user -> story.client.send("append", "u" + user, "kept").result());
+      for (int round = 0; round < 6; round++) {
+        String user = "gone" + round;
+        story.client.send("append", user, "a secret".repeat(round % 2 == 0 ? 1 : 2000)).result();
+        writeFor(story, 11 + round, round);
+        assertTrue(isOnADisk(story, "a secret"));
+
+        story.client.send("delete", user, 1L).result();
+        writeFor(story, 20, round);
+
+        assertFalse(isOnADisk(story, "a secret"), user);
+      }
+      story.nodes().forEach(node -> story.stop(story.nodes().indexOf(node), Machine::powerLoss));
+      List.of(0, 1, 2).forEach(story::start);
+      IntStream.range(6, 60).forEach(user -> assertEquals(1, story.client.send("unread", "u" + user).result()));
+    }
+  }
+
+  private static void writeFor(Story story, int seconds, int users) {
+    for (int second = 0; second < seconds; second++) {
+      IntStream.range(0, users).forEach(user -> story.client.send("append", "u" + user, "more"));
+      story.run(Duration.ofSeconds(1));
+    }
+  }
+
+  private static boolean isOnADisk(Story story, String text) {
+    return story.nodes().stream()
+        .map(Machine::drive)
+        .flatMap(drive -> drive.list().keySet().stream().map(drive::read))
+        .anyMatch(bytes -> new String(bytes, ISO_8859_1).contains(text));
   }
 
   @Test
