@@ -53,7 +53,9 @@ final class TokenErasures {
     machine = regions.source.add("eraser");
     env = machine.start();
     primaries = regions.source.primaries(env);
-    client = Client.start(env, regions.source.cluster.managerAddresses, ClientSettings.DEFAULTS, this::fillNext);
+    client =
+        Client.start(
+            env, regions.source.cluster.managerAddresses, ClientSettings.DEFAULTS, this::fillNext);
   }
 
   private void fillNext() {
@@ -97,7 +99,8 @@ final class TokenErasures {
         page = read(moved, victim);
       }
       if (page.erasures() > 0 || victim.erasedMillis < throughMillis) {
-        assertEquals(0, page.rows().size(), "seed " + regions.world.seed() + ": rows of " + victim.key);
+        assertEquals(
+            0, page.rows().size(), "seed " + regions.world.seed() + ": rows of " + victim.key);
       }
     }
     assertTrue(victims.stream().anyMatch(each -> each.erasedMillis < Long.MAX_VALUE));

@@ -1,8 +1,7 @@
 package dev.understudy.simulation;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import dev.understudy.emulator.Machine;
 import static dev.understudy.simulation.TestConsumer.GROUP;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -24,6 +23,7 @@ import dev.understudy.api.Timers;
 import dev.understudy.api.Write;
 import dev.understudy.client.Client;
 import dev.understudy.client.RequestId;
+import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.service.BoundService;
@@ -480,7 +480,8 @@ class ErasureTest {
   void deletedBytesLeaveEveryDiskWithinTheAge(String store) {
     try (Story story =
         new Story(1, "fleet.partitions", 12, "settings.store", store, "settings.log_age", "20s")) {
-      IntStream.range(0, 60).forEach(user -> story.client.send("append", "u" + user, "kept").result());
+      IntStream.range(0, 60)
+          .forEach(user -> story.client.send("append", "u" + user, "kept").result());
       for (int round = 0; round < 6; round++) {
         String user = "gone" + round;
         story.client.send("append", user, "a secret".repeat(round % 2 == 0 ? 1 : 2000)).result();
@@ -494,7 +495,8 @@ class ErasureTest {
       }
       story.nodes().forEach(node -> story.stop(story.nodes().indexOf(node), Machine::powerLoss));
       List.of(0, 1, 2).forEach(story::start);
-      IntStream.range(6, 60).forEach(user -> assertEquals(1, story.client.send("unread", "u" + user).result()));
+      IntStream.range(6, 60)
+          .forEach(user -> assertEquals(1, story.client.send("unread", "u" + user).result()));
     }
   }
 
