@@ -97,6 +97,11 @@ public record StoredConfig(Config config) {
     return note.length == 0 ? null : fromBytes(note).config();
   }
 
+  /** It decodes nothing, so it may be asked of every note. */
+  public static boolean isOfStream(byte[] note) {
+    return note.length > 0 && note[0] == STREAM_FORMAT;
+  }
+
   public static StoredConfig fromBytes(byte[] bytes) {
     Decoder in = new Decoder(bytes);
     int format = in.getByte();

@@ -21,10 +21,15 @@ final class Locator {
 
   private final NodeClock clock;
   private final Replicas replicas;
-  private final Map<Integer, Waiting> byPartition = new LinkedHashMap<>();
+
+  /** By the number of the replica, which a stream's partitions share. */
+  private final Map<Integer, Waiting> byNumber = new LinkedHashMap<>();
+
   private int questions;
 
-  private record Waiting(long sinceNanos, Config known, List<Consumer<CallMessage>> clients) {}
+  private record Waiting(long sinceNanos, Config known, List<Client> clients) {}
+
+  private record Client(int partition, Consumer<CallMessage> reply) {}
 
   Locator(NodeClock clock, Replicas replicas) {
     this.clock = clock;
@@ -39,12 +44,12 @@ final class Locator {
       client.accept(located(question.partition()));
     } else {
       questions++;
-      byPartition
+      byNumber
           .computeIfAbsent(
-              question.partition(),
+              config.partition(),
               unused -> new Waiting(clock.turnNanos(), config, new ArrayList<>()))
           .clients()
-          .add(client);
+          .add(new Client(question.partition(), client));
     }
   }
 
@@ -53,12 +58,12 @@ final class Locator {
   }
 
   void onRouteChanged(int partition) {
-    Waiting waiting = byPartition.remove(partition);
+    Waiting waiting = byNumber.remove(partition);
     if (waiting != null) {
       questions -= waiting.clients().size();
       Located answer = newsSince(waiting.known());
-      for (Consumer<CallMessage> client : waiting.clients()) {
-        client.accept(answer);
+      for (Client client : waiting.clients()) {
+        client.reply().accept(new Located(client.partition(), answer.route(), answer.addresses()));
       }
     }
   }
@@ -76,8 +81,8 @@ final class Locator {
   }
 
   void onTick() {
-    while (!byPartition.isEmpty()) {
-      Map.Entry<Integer, Waiting> oldest = byPartition.entrySet().iterator().next();
+    while (!byNumber.isEmpty()) {
+      Map.Entry<Integer, Waiting> oldest = byNumber.entrySet().iterator().next();
       if (clock.turnNanos() - oldest.getValue().sinceNanos() < PATIENCE_NANOS) {
         return;
       }

@@ -1,6 +1,7 @@
 package dev.understudy.node.keeper;
 
 import dev.understudy.protocol.CopyProgress;
+import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.Role;
 import dev.understudy.protocol.Room;
 import dev.understudy.protocol.report.DiskUse;
@@ -47,6 +48,9 @@ final class NoState implements NodeState {
   public PartitionState partition(int partition) {
     return NoPartitionState.INSTANCE;
   }
+
+  @Override
+  public void onStream(int stream, PartitionRanges partitions) {}
 
   @Override
   public void remove(int partition) {}

@@ -7,6 +7,7 @@ import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.replica.Replicas;
 import dev.understudy.node.replica.due.PrimaryTerm;
 import dev.understudy.node.replica.due.SystemWork;
+import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.state.mail.BlockedKeys;
@@ -68,9 +69,13 @@ public final class PostOffice {
     replicas.addWork(Desk::new);
   }
 
-  /** This node has been given another route for a partition. */
-  public void onRouteChanged(int partition) {
-    partitionLocations.learn(replicas.located(partition));
+  /** This node has been given another route for a partition, or for a stream. */
+  public void onRouteChanged(int number) {
+    Config config = replicas.configOf(number);
+    if (config != null) {
+      config.partitions().stream()
+          .forEach(each -> partitionLocations.learn(replicas.located(each)));
+    }
   }
 
   private void onNewRoute(int partition) {

@@ -3,37 +3,31 @@ package dev.understudy.node.replica;
 import dev.understudy.node.replica.admission.Admission;
 import dev.understudy.node.replica.due.StrandedCalls;
 import dev.understudy.node.replica.protocol.Primary;
-import dev.understudy.node.replica.protocol.PrimaryPartitions;
-import dev.understudy.node.replica.protocol.Replica;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Entries;
-import dev.understudy.state.PartitionState;
+import dev.understudy.state.PartitionCalls;
 import dev.understudy.state.Stop;
 import java.nio.charset.StandardCharsets;
-import java.util.Collections;
-import java.util.List;
 
 /**
- * One partition in one term of its primary: its calls, and its own numbering of their entries. It
- * has the primary's log to itself, so its indexes are that log's. No other class may assume so.
+ * One partition in one term of its primary: its calls, and its own numbering of their entries.
+ * Indexes here are the partition's, which need not be those of the primary's log.
  */
-public final class LedPartition implements PrimaryPartitions {
+public abstract sealed class LedPartition permits LonePartition, StreamPartition {
   public final Replicas node;
   public final Primary primary;
   public final int number;
-  public final PartitionState state;
+  public final PartitionCalls state;
   public final Admission.Allowance allowance;
   public final Writes writes;
-  private final Replica replica;
-  private final Reads reads;
-  private final StrandedCalls strandedCalls;
+  final Reads reads;
+  final StrandedCalls strandedCalls;
 
-  LedPartition(Replicas node, Primary primary) {
+  LedPartition(Replicas node, Primary primary, int number, PartitionCalls state) {
     this.node = node;
     this.primary = primary;
-    replica = primary.replica;
-    number = replica.partition;
-    state = node.parts.state().partition(number);
+    this.number = number;
+    this.state = state;
     allowance = node.admission.new Allowance(primary::canCommit);
     writes = new Writes(this);
     strandedCalls = new StrandedCalls(this);
@@ -51,132 +45,55 @@ public final class LedPartition implements PrimaryPartitions {
     primary.commitWait.endIfOver();
     if (request instanceof CallMessage.WriteRequest write) {
       writes.take(caller, write);
-      primary.watch();
+      watch();
     } else {
       reads.take(caller, (CallMessage.ReadRequest) request);
       if (!reads.isEmpty()) {
-        primary.watch();
+        watch();
       }
     }
     primary.commitWait.noteCaller();
   }
 
-  /** The partition's last entry in the log. */
-  long lastIndex() {
-    return replica.log.lastIndex();
+  /** A place in the primary's log through which a read that comes now must see. */
+  public long readPoint() {
+    return primary.replica.commitIndex();
   }
 
-  /** Its last entry that is committed. */
-  public long commitIndex() {
-    return replica.commitIndex();
+  /** Whether the state can take a read that came at that point. It also sees all earlier terms. */
+  public boolean canRead(long point) {
+    long least = primary.isServing() ? primary.firstIndex() : readPoint();
+    return state.exists()
+        && !state.isBusy()
+        && primary.replica.state.appliedIndex() >= Math.max(point, least);
   }
 
-  /** Its first entry in this term. */
-  long firstIndex() {
-    return primary.firstIndex();
+  /** Its last entry that is known to be committed. */
+  public abstract long commitIndex();
+
+  /** Whether that is the last that is committed. */
+  boolean knowsCommitIndex() {
+    return true;
   }
 
-  /** What a read must see, however early it came. */
-  public long readableIndex() {
-    return primary.isServing() ? firstIndex() : commitIndex();
-  }
+  /** Its last entry before the term's writes, or -1 until the state has all earlier terms'. */
+  abstract long indexBeforeWrites();
+
+  /** Its last entry in the log, once {@link #indexBeforeWrites} has given one. */
+  abstract long lastIndex();
+
+  /** Whether a released heap state may be converted, now that it is applied through that index. */
+  abstract boolean mayConvert(long index);
+
+  /** Has {@link Writes#logRan} called at the end of the turn. */
+  abstract void logSoon();
 
   /** Logs the entries that follow its last. */
-  void append(Entries entries) {
-    primary.append(entries);
-  }
+  abstract void append(Entries entries);
 
-  @Override
-  public void onLeading() {
-    writes.onLeading();
-  }
+  /** Something here may wait for the state, a lease or a commit. */
+  abstract void watch();
 
-  @Override
-  public void runWaiting() {
-    writes.runWaiting();
-  }
-
-  @Override
-  public void logRan() {
-    writes.logRan();
-  }
-
-  @Override
-  public void onApplied(long index) {
-    writes.onApplied(index);
-  }
-
-  @Override
-  public void serveReads() {
-    reads.serve();
-  }
-
-  @Override
-  public void lookForStrandedCalls(long nowNanos) {
-    strandedCalls.onTick(nowNanos);
-  }
-
-  @Override
-  public void onTick(long nowNanos) {
-    reads.expire(nowNanos);
-    allowance.onTick();
-  }
-
-  @Override
-  public void abandon() {
-    writes.abandon();
-    reads.abandon();
-  }
-
-  @Override
-  public boolean hasWrites() {
-    return !writes.isEmpty();
-  }
-
-  @Override
-  public boolean hasWritesAfter(long index) {
-    return writes.anyAfter(index);
-  }
-
-  @Override
-  public long oldestWriteNanos() {
-    return writes.oldestNanos();
-  }
-
-  @Override
-  public boolean hasWaitingReads() {
-    return !reads.isEmpty();
-  }
-
-  @Override
-  public boolean isReadBehindSystemWrite() {
-    return writes.isReadBehindSystemWrite();
-  }
-
-  @Override
-  public boolean awaitsTheTime() {
-    return writes.awaitsTheTime();
-  }
-
-  @Override
-  public boolean hasLightCaller() {
-    return writes.hasLightCaller() || reads.hasLightCaller();
-  }
-
-  @Override
-  public void listPartsForAppending(List<Object> found) {
-    Collections.addAll(found, this, writes);
-  }
-
-  @Override
-  public void listParts(List<Object> found) {
-    found.add(allowance);
-    writes.listParts(found);
-    reads.listParts(found);
-  }
-
-  @Override
-  public long warmOldest() {
-    return writes.warmOldest();
-  }
+  /** So many more writes are taken and not answered. */
+  void countWrites(int more) {}
 }

@@ -60,7 +60,7 @@ final class Reads {
       return;
     }
     Environment env = led.node.parts.env();
-    Taken read = new Taken(caller, request, weight, env.nanos(), led.commitIndex());
+    Taken read = new Taken(caller, request, weight, env.nanos(), led.readPoint());
     if (joinsSlowTwin(read) || (waiting.isEmpty() && tryServe(read, read.takenNanos))) {
       return;
     }
@@ -95,10 +95,7 @@ final class Reads {
   }
 
   private boolean tryServe(Taken read, long nowNanos) {
-    PartitionState state = led.state;
-    if (!state.exists()
-        || state.isBusy()
-        || state.appliedIndex() < Math.max(read.commitIndex, led.readableIndex())) {
+    if (!led.canRead(read.point)) {
       return false;
     }
     ReadRight.Ground ground = primary.readRight.groundFor(read.takenNanos, nowNanos);
@@ -106,10 +103,10 @@ final class Reads {
       return false;
     }
     boolean leased = ground == ReadRight.Ground.LEASES;
-    led.node.parts.observer().onRead(led.number, primary.term, state.appliedIndex(), leased);
+    led.node.parts.observer().onRead(led.number, primary.term, led.state.appliedIndex(), leased);
     running.add(read);
     led.writes.onRead();
-    state.read(read.request.command(), read);
+    led.state.read(read.request.command(), read);
     return true;
   }
 
@@ -140,15 +137,15 @@ final class Reads {
     private final ReadRequest request;
     private final int weight;
     private final long takenNanos;
-    private final long commitIndex;
+    private final long point;
     private @Nullable Taken nextTwin;
 
-    Taken(Caller caller, ReadRequest request, int weight, long takenNanos, long commitIndex) {
+    Taken(Caller caller, ReadRequest request, int weight, long takenNanos, long point) {
       this.caller = caller;
       this.request = request;
       this.weight = weight;
       this.takenNanos = takenNanos;
-      this.commitIndex = commitIndex;
+      this.point = point;
     }
 
     @Override
@@ -171,7 +168,7 @@ final class Reads {
         } else {
           // The result is too old for a read that came later.
           waiting.add(twin);
-          primary.watch();
+          led.watch();
           led.node.parts.env().atEndOfTurn(Reads.this::serve);
         }
       }

@@ -98,7 +98,9 @@ public final class Replicas {
   private final class HostOwner implements ReplicaHost.Owner {
     @Override
     public PrimaryPartitions lead(Primary primary) {
-      return new LedPartition(Replicas.this, primary);
+      return primary.replica.config().stream() == null
+          ? new LonePartition(Replicas.this, primary)
+          : new LedStream(Replicas.this, primary);
     }
 
     @Override
@@ -132,9 +134,9 @@ public final class Replicas {
     host.onSuspected = listener;
   }
 
-  /** The latest configuration known here. */
+  /** The latest configuration known here, of a partition or of its stream. */
   public @Nullable Config configOf(int partition) {
-    return host.configOf(partition);
+    return host.configOf(host.numberOf(partition));
   }
 
   /** What this node can tell others of where a partition is. */
@@ -163,23 +165,29 @@ public final class Replicas {
   }
 
   private void add(Function<LedPartition, SystemWork> start) {
-    works.add(start);
+    // A partition that this brings into use must not get the work twice.
     forEachLed(led -> led.writes.addWork(start.apply(led)));
+    works.add(start);
   }
 
   /** The partition, if it is led here. */
   private @Nullable LedPartition led(int partition) {
-    Primary primary = host.primaryOf(partition);
-    return primary == null ? null : (LedPartition) primary.partitions;
+    Primary primary = host.primaryOf(host.numberOf(partition));
+    return primary == null ? null : ((LedPartitions) primary.partitions).get(partition);
   }
 
   public void forEachLed(Consumer<LedPartition> action) {
     for (Replica replica : host.assignments.replicas()) {
       Primary primary = replica.primary();
       if (primary != null) {
-        action.accept((LedPartition) primary.partitions);
+        ((LedPartitions) primary.partitions).forEach(action);
       }
     }
+  }
+
+  /** If so, a partition has something to do in each term even if nobody calls it. */
+  boolean hasWorkForEveryPartition() {
+    return !works.isEmpty() || enabledVersion != Versions.UNNAMED;
   }
 
   SystemWork[] startWorks(LedPartition led) {
@@ -196,7 +204,7 @@ public final class Replicas {
 
   /** An operator lets a stopped partition go on, if it is led here. With -1, all of them. */
   public void resume(int partition) {
-    host.stoppedReplicas.resume(partition);
+    host.stoppedReplicas.resume(host.numberOf(partition));
   }
 
   public void onLeft() {
@@ -239,7 +247,7 @@ public final class Replicas {
   }
 
   private boolean offerNow(Caller caller, CallMessage.Request request) {
-    host.pushedConfigs.take(request.partition());
+    host.pushedConfigs.take(host.numberOf(request.partition()));
     LedPartition led = led(request.partition());
     if (led == null) {
       return false;
@@ -268,7 +276,9 @@ public final class Replicas {
   /** A partition's commit point, if it is led here and no successor can have gone on. Else -1. */
   public long surelyLatestIndex(int partition, long nowNanos) {
     LedPartition led = led(partition);
-    return led != null && new PrimaryTerm(led).wasSolePrimaryAt(nowNanos, nowNanos)
+    return led != null
+            && led.knowsCommitIndex()
+            && new PrimaryTerm(led).wasSolePrimaryAt(nowNanos, nowNanos)
         ? led.commitIndex()
         : -1;
   }
@@ -288,6 +298,10 @@ public final class Replicas {
   }
 
   public void onReady(int partition) {
+    Primary primary = host.primaryOf(partition);
+    if (primary != null) {
+      ((LedPartitions) primary.partitions).onReady();
+    }
     with(partition, Replica::onReady);
   }
 

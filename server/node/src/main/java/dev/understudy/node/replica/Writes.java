@@ -55,12 +55,15 @@ public final class Writes {
   private boolean mayHoldIds = true;
 
   /**
-   * The index of the last entry that was given to the state, or 0 until it can take this term's.
+   * The index of the last entry that was given to the state, or -1 until it can take this term's.
    */
-  private long lastNumberedIndex;
+  private long lastNumberedIndex = -1;
 
   /** The slot of the entries that the state has completed and that are not yet logged, if any. */
   private int ran = Slots.NONE;
+
+  /** Whether the partition's entries in this term have their opening. */
+  private boolean isOpened;
 
   private SystemWork[] works;
 
@@ -161,6 +164,7 @@ public final class Writes {
       takenWhileSlow.put(id, taken);
     }
     open.add(taken);
+    led.countWrites(1);
     if (unnumbered.isEmpty() && canRun() && canDate()) {
       upgrade();
       number(taken);
@@ -191,8 +195,14 @@ public final class Writes {
     return !open.isEmpty() && (open.newest().index == 0 || open.newest().index > index);
   }
 
-  void onLeading() {
-    lastNumberedMillis = led.node.parts.clock().turnNanos() / 1_000_000;
+  boolean hasUnnumbered() {
+    return !unnumbered.isEmpty();
+  }
+
+  /** The term opened at that time. A stream's opening is none for its partitions. */
+  void onLeading(long sinceNanos, boolean hasItsOpening) {
+    lastNumberedMillis = sinceNanos / 1_000_000;
+    isOpened = hasItsOpening;
     runWaiting();
   }
 
@@ -201,7 +211,7 @@ public final class Writes {
     if (unnumbered.isEmpty() || !canRun()) {
       return;
     } else if (!canDate()) {
-      primary.watch();
+      led.watch();
       return;
     }
     upgrade();
@@ -222,7 +232,21 @@ public final class Writes {
     return !unnumbered.isEmpty() && !canDate();
   }
 
+  void openIfItCan() {
+    if (!isOpened && canRun()) {
+      runOpening();
+    }
+  }
+
+  private void runOpening() {
+    isOpened = true;
+    long wallMillis = led.node.parts.clock().wallMillis();
+    led.state.run(
+        Entry.opening(primary.term, ++lastNumberedIndex, wallMillis, idWindowMillis), onCompleted);
+  }
+
   private void number(Taken taken) {
+    openIfItCan();
     // Only callers' writes are timed. Peers that have no later calls would seem far quicker.
     long now = led.node.parts.clock().turnNanos();
     if (timedIndex == 0 && now - timedNanos >= RunTimes.SAMPLE_EVERY_NANOS) {
@@ -252,6 +276,7 @@ public final class Writes {
 
   /** Logs an encoded {@link SystemCommand} if it {@link #canRun}, and returns its index. */
   public long runSystem(byte[] command) {
+    openIfItCan();
     run(SystemCommand.writeOf(led.number, command), onCompleted);
     return lastNumberedIndex;
   }
@@ -276,10 +301,10 @@ public final class Writes {
     if (!primary.isLeading()) {
       return false;
     }
-    if (lastNumberedIndex == 0 && led.state.canRunAfter(led.firstIndex() - 1)) {
-      lastNumberedIndex = led.lastIndex();
+    if (lastNumberedIndex < 0) {
+      lastNumberedIndex = led.indexBeforeWrites();
     }
-    return lastNumberedIndex != 0;
+    return lastNumberedIndex >= 0;
   }
 
   /** Changes for how long request ids are remembered, if it can. Returns the window in force. */
@@ -288,13 +313,11 @@ public final class Writes {
     boolean allAreOld = clock.turnNanos() / 1_000_000 - lastNumberedMillis > millis;
     if ((millis != idWindowMillis || (mayHoldIds && allAreOld)) && canRun()) {
       idWindowMillis = millis;
-      led.state.run(
-          Entry.opening(primary.term, ++lastNumberedIndex, clock.wallMillis(), millis),
-          onCompleted);
+      runOpening();
       // Ids age only by logged time, and an idle partition would keep them all.
       run(null, onCompleted);
       mayHoldIds = !allAreOld;
-      primary.watch();
+      led.watch();
     }
     return idWindowMillis;
   }
@@ -314,7 +337,7 @@ public final class Writes {
   private void onRan(Entry entry) {
     if (ran == Slots.NONE) {
       ran = led.node.ran.add(new ArrayList<>(2));
-      led.node.host.appends.add(primary);
+      led.logSoon();
     }
     led.node.ran.get(ran).add(entry);
     for (SystemWork work : works) {
@@ -332,7 +355,7 @@ public final class Writes {
       }
     }
     onRan(entry);
-    primary.watch();
+    led.watch();
   }
 
   private void onSystemOutcome(Entry own, long index) {
@@ -394,7 +417,7 @@ public final class Writes {
       // A restored state may have been saved by another version.
       askedVersion = taken.isRestoreStep ? Versions.UNNAMED : askedVersion;
     }
-    if (lastNumberedIndex == 0 && primary.isServing() && index >= led.firstIndex()) {
+    if (lastNumberedIndex < 0 && led.mayConvert(index)) {
       convert();
     }
     upgradeIfDue();
@@ -414,7 +437,7 @@ public final class Writes {
         return;
       }
       onRan(part);
-      primary.watch();
+      led.watch();
     }
   }
 
@@ -435,6 +458,7 @@ public final class Writes {
 
   private Taken removeOldest() {
     Taken first = open.removeOldest();
+    led.countWrites(-1);
     if (first.id != null) {
       takenWhileSlow.remove(first.id);
     }

@@ -1,7 +1,7 @@
 package dev.understudy.node.replica.admission;
 
 import dev.understudy.node.replica.Caller;
-import dev.understudy.state.PartitionState;
+import dev.understudy.state.PartitionCalls;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -92,7 +92,7 @@ public final class Admission {
   }
 
   /** Whether its partition has too many calls ahead of it. Only that partition should slow down. */
-  public static boolean meetsBacklog(Caller caller, PartitionState state, long now) {
+  public static boolean meetsBacklog(Caller caller, PartitionCalls state, long now) {
     return caller.isOneOfMany()
         && state.ownQueueNanos()
             > Math.max(0, Math.min(OWN_QUEUE_NANOS, caller.deadlineNanos() - now));

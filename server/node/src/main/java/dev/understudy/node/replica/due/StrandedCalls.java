@@ -37,9 +37,7 @@ public final class StrandedCalls {
     if (primary.isServing() ? led.writes.hasOpenSystemWrite() : !primary.isHistorySettled()) {
       // No look can tell what such entries have left.
       primary.commitWait.noteUnloggedCall();
-    } else if (led.state.exists()
-        && !led.state.isBusy()
-        && led.state.appliedIndex() >= led.readableIndex()) {
+    } else if (led.canRead(0)) {
       look(new ListBacklogs(0), found -> !ListBacklogs.RESULT.fromBytes(found).isEmpty());
       look(
           new ListDue(0, led.node.parts.clock().steadyMillis(), MOST_LISTED),

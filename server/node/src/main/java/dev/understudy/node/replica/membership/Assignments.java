@@ -92,6 +92,7 @@ public final class Assignments {
   }
 
   void adopt(Config config) {
+    node.learnStream(config);
     int partition = config.partition();
     Replica replica = byPartition.get(partition);
     if (!config.names(self.node())) {

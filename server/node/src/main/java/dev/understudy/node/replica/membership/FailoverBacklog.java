@@ -188,13 +188,13 @@ public final class FailoverBacklog {
     if (items.isEmpty()) {
       backlogs.onCall(request, node.parts.clock());
     }
-    return (!items.isEmpty() || node.pushedConfigs.hasTakeover(request.partition()))
+    return (!items.isEmpty() || node.pushedConfigs.hasTakeover(node.numberOf(request.partition())))
         && keepIfLedHere(caller, request);
   }
 
   /** Apart from the path of every call, whose compiled code its first run would cost. */
   private boolean keepIfLedHere(Caller caller, Request request) {
-    Config config = node.configOf(request.partition());
+    Config config = node.configOf(node.numberOf(request.partition()));
     if (config == null || config.primary().node() != node.self.node()) {
       return false;
     }

@@ -54,6 +54,7 @@ public final class ReplicaHost {
   /** Set by a log keeper that takes no entry at all. It still answers takeovers. */
   public boolean isOverItsBound;
 
+  private final StreamNumbers streams = new StreamNumbers();
   private final long fullLogBytes;
   private long lastTicket;
 
@@ -103,6 +104,18 @@ public final class ReplicaHost {
     catchUps = owner.catchUps(writeDelay);
     appends = new Appends(this);
     links = new Links(parts, new PeerRouter(this));
+  }
+
+  /** Comes before anything else is done with a configuration. */
+  public void learnStream(Config config) {
+    if (config.stream() != null && streams.learn(config.partition(), config.partitions())) {
+      parts.state().onStream(config.partition(), config.partitions());
+    }
+  }
+
+  /** The number that the partition's replica goes by: that of its stream, or else its own. */
+  public int numberOf(int partition) {
+    return streams.numberOf(partition);
   }
 
   /** The latest configuration known here. */

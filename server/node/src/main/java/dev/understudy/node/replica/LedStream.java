@@ -1,0 +1,291 @@
+package dev.understudy.node.replica;
+
+import dev.understudy.node.replica.protocol.Primary;
+import dev.understudy.protocol.Entries;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.PartitionRanges;
+import dev.understudy.protocol.Section;
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.state.ReplicatedState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stream's partitions in one term of its primary. It logs what they have run in a turn as one
+ * entry, and visits only those that a commit concerns or that wait. See journal/streams.md.
+ */
+final class LedStream implements LedPartitions {
+  final Replicas node;
+  final Primary primary;
+  private final PartitionRanges partitions;
+
+  /** Null for each that has not been used in this term. */
+  private final @Nullable StreamPartition[] used;
+
+  private final Set<StreamPartition> waiting = new LinkedHashSet<>();
+  private final ArrayDeque<StreamPartition> ran = new ArrayDeque<>();
+  private final ArrayDeque<Logged> uncommitted = new ArrayDeque<>();
+
+  // The entry that is being made.
+  private List<Section> sections = new ArrayList<>();
+  private int sectionBytes;
+
+  private int openWrites;
+  private long leadingSinceNanos;
+  private boolean hasBegunServing;
+
+  /** Whether work of the node's own may have waited for the state, in any partition. */
+  private boolean hasBecomeReady;
+
+  /** A section, in the stream's entry with that index. */
+  private record Logged(long index, StreamPartition partition, long lastOwnIndex) {}
+
+  LedStream(Replicas node, Primary primary) {
+    this.node = node;
+    this.primary = primary;
+    partitions = primary.replica.config().partitions();
+    used = new StreamPartition[partitions.size()];
+    if (node.hasWorkForEveryPartition()) {
+      forEach(unused -> {});
+    }
+  }
+
+  @Override
+  public @Nullable StreamPartition get(int partition) {
+    int slot = partitions.indexOf(partition);
+    StreamPartition found = slot < 0 ? null : used[slot];
+    if (slot >= 0 && found == null) {
+      found = new StreamPartition(this, partition, node.parts.state().inStream(partition));
+      used[slot] = found;
+      if (leadingSinceNanos != 0) {
+        found.writes.onLeading(leadingSinceNanos, false);
+      }
+    }
+    return found;
+  }
+
+  @Override
+  public void forEach(Consumer<LedPartition> action) {
+    partitions.stream().forEach(each -> action.accept(Objects.requireNonNull(get(each))));
+  }
+
+  private Stream<StreamPartition> used() {
+    return Arrays.stream(used).filter(Objects::nonNull);
+  }
+
+  /** Those with calls that are not at a worker. One may come several times. */
+  private Stream<StreamPartition> busy() {
+    return Stream.of(waiting.stream(), ran.stream(), uncommitted.stream().map(Logged::partition))
+        .flatMap(each -> each);
+  }
+
+  private void forEachWaiting(Consumer<StreamPartition> action) {
+    if (!waiting.isEmpty()) {
+      List.copyOf(waiting).forEach(action);
+      waiting.removeIf(each -> !each.waits());
+    }
+  }
+
+  void watch(StreamPartition partition) {
+    if (partition.waits()) {
+      waiting.add(partition);
+    }
+    primary.watch();
+  }
+
+  void countWrites(int more) {
+    openWrites += more;
+  }
+
+  /** Whether the state has been given all that was logged before this term. */
+  boolean hasEarlierTerms() {
+    ReplicatedState state = primary.replica.state;
+    return state.exists() && state.appliedIndex() >= primary.firstIndex() - 1;
+  }
+
+  @Override
+  public void onLeading() {
+    leadingSinceNanos = node.parts.clock().turnNanos();
+    used().forEach(each -> each.writes.onLeading(leadingSinceNanos, false));
+  }
+
+  void logSoon(StreamPartition partition) {
+    if (ran.isEmpty()) {
+      node.host.appends.add(primary);
+    }
+    ran.add(partition);
+  }
+
+  @Override
+  public void logRan() {
+    while (!ran.isEmpty()) {
+      ran.remove().writes.logRan();
+    }
+    logEntry();
+  }
+
+  void append(StreamPartition partition, Section section) {
+    int bytes = section.run().bytes().length;
+    if (sectionBytes + bytes > Entries.FULL_BYTES) {
+      logEntry();
+    }
+    sections.add(section);
+    sectionBytes += bytes;
+    uncommitted.add(new Logged(nextIndex(), partition, section.run().lastIndex()));
+  }
+
+  private long nextIndex() {
+    return primary.replica.log.lastIndex() + 1;
+  }
+
+  private void logEntry() {
+    if (sections.isEmpty()) {
+      return;
+    }
+    Entry entry =
+        Entry.ofSections(primary.term, nextIndex(), node.parts.clock().wallMillis(), sections);
+    sections = new ArrayList<>();
+    sectionBytes = 0;
+    node.parts.observer().onSections(primary.replica.partition, entry);
+    Encoder out = node.scratch();
+    entry.encode(out);
+    primary.append(new Entries(primary.term, entry.index(), 1, node.takeScratch()));
+  }
+
+  @Override
+  public void onApplied(long index) {
+    while (!uncommitted.isEmpty() && uncommitted.element().index <= index) {
+      Logged logged = uncommitted.remove();
+      logged.partition.onCommitted(logged.lastOwnIndex);
+      if (logged.partition.waits()) {
+        watch(logged.partition);
+      }
+    }
+    boolean beginsServing =
+        !hasBegunServing && primary.isServing() && index >= primary.firstIndex();
+    boolean visitsAll = beginsServing || hasBecomeReady;
+    hasBegunServing |= beginsServing;
+    hasBecomeReady = false;
+    if (beginsServing) {
+      openRecovered();
+    }
+    if (visitsAll && node.hasWorkForEveryPartition()) {
+      used().forEach(StreamPartition::onApplied);
+    }
+    forEachWaiting(StreamPartition::onApplied);
+  }
+
+  /**
+   * Readers take a partition whose last entry is from before a recovery for one that has forked.
+   */
+  private void openRecovered() {
+    long forcedAt = primary.replica.config().forcedAt();
+    if (forcedAt != 0) {
+      partitions.stream()
+          .filter(each -> node.parts.state().inStream(each).appliedTerm() < forcedAt)
+          .forEach(each -> Objects.requireNonNull(get(each)).writes.openIfItCan());
+    }
+  }
+
+  @Override
+  public void onReady() {
+    hasBecomeReady = true;
+  }
+
+  @Override
+  public void runWaiting() {
+    forEachWaiting(each -> each.writes.runWaiting());
+  }
+
+  @Override
+  public void serveReads() {
+    forEachWaiting(each -> each.reads.serve());
+  }
+
+  @Override
+  public void lookForStrandedCalls(long nowNanos) {
+    if (node.hasLaterCalls && primary.commitWait.decidesOnGoingAlone()) {
+      used().forEach(each -> each.strandedCalls.onTick(nowNanos));
+    }
+  }
+
+  @Override
+  public void onTick(long nowNanos) {
+    forEachWaiting(each -> each.reads.expire(nowNanos));
+    if (!primary.canCommit()) {
+      busy().forEach(each -> each.allowance.onTick());
+    }
+  }
+
+  @Override
+  public void abandon() {
+    used()
+        .forEach(
+            each -> {
+              each.writes.abandon();
+              each.reads.abandon();
+            });
+    waiting.clear();
+    uncommitted.clear();
+  }
+
+  @Override
+  public boolean hasWrites() {
+    return openWrites > 0;
+  }
+
+  /** It also counts those that the commit will answer, which only keeps a timer running longer. */
+  @Override
+  public boolean hasWritesAfter(long index) {
+    return hasWrites();
+  }
+
+  /** A slow call's write is left out, since it says nothing about the stream. */
+  @Override
+  public long oldestWriteNanos() {
+    return uncommitted.isEmpty() ? 0 : uncommitted.element().partition.writes.oldestNanos();
+  }
+
+  @Override
+  public boolean hasWaitingReads() {
+    return !waiting.isEmpty() && waiting.stream().anyMatch(each -> !each.reads.isEmpty());
+  }
+
+  @Override
+  public boolean isReadBehindSystemWrite() {
+    return !(ran.isEmpty() && uncommitted.isEmpty())
+        && busy().anyMatch(each -> each.writes.isReadBehindSystemWrite());
+  }
+
+  @Override
+  public boolean awaitsTheTime() {
+    return !waiting.isEmpty() && waiting.stream().anyMatch(each -> each.writes.awaitsTheTime());
+  }
+
+  @Override
+  public boolean hasLightCaller() {
+    return busy().anyMatch(each -> each.writes.hasLightCaller() || each.reads.hasLightCaller());
+  }
+
+  @Override
+  public void listPartsForAppending(List<Object> found) {
+    Collections.addAll(found, this, uncommitted);
+  }
+
+  @Override
+  public void listParts(List<Object> found) {}
+
+  @Override
+  public long warmOldest() {
+    return 0;
+  }
+}

@@ -1,0 +1,89 @@
+package dev.understudy.node.replica;
+
+import dev.understudy.protocol.Entries;
+import dev.understudy.protocol.Section;
+import dev.understudy.state.PartitionCalls;
+
+/** A partition of a {@link LedStream}. Its entries become sections, with indexes of its own. */
+final class StreamPartition extends LedPartition {
+  private final LedStream stream;
+  private final PartitionCalls.InStream applied;
+  private long lastIndex;
+  private long lastTerm;
+
+  /** Its last entry that the stream has committed in this term. The state may be behind it. */
+  private long committedIndex;
+
+  StreamPartition(LedStream stream, int number, PartitionCalls.InStream state) {
+    super(stream.node, stream.primary, number, state);
+    this.stream = stream;
+    applied = state;
+  }
+
+  @Override
+  public long commitIndex() {
+    return state.appliedIndex();
+  }
+
+  @Override
+  boolean knowsCommitIndex() {
+    return canRead(readPoint());
+  }
+
+  @Override
+  long indexBeforeWrites() {
+    if (!stream.hasEarlierTerms() || !state.canRunAfter(state.appliedIndex())) {
+      return -1;
+    }
+    lastIndex = state.appliedIndex();
+    lastTerm = applied.appliedTerm();
+    return lastIndex;
+  }
+
+  @Override
+  long lastIndex() {
+    return lastIndex;
+  }
+
+  /** Released data is converted before it joins a stream. */
+  @Override
+  boolean mayConvert(long index) {
+    return false;
+  }
+
+  @Override
+  void logSoon() {
+    stream.logSoon(this);
+  }
+
+  @Override
+  void append(Entries entries) {
+    stream.append(this, new Section(number, lastTerm, entries));
+    lastIndex = entries.lastIndex();
+    lastTerm = entries.term();
+  }
+
+  @Override
+  void watch() {
+    stream.watch(this);
+  }
+
+  @Override
+  void countWrites(int more) {
+    stream.countWrites(more);
+  }
+
+  void onCommitted(long index) {
+    committedIndex = index;
+    onApplied();
+  }
+
+  void onApplied() {
+    writes.onApplied(state.appliedIndex());
+  }
+
+  /** Whether it needs a visit that no commit of its own will bring. */
+  boolean waits() {
+    return !reads.isEmpty() || writes.hasUnnumbered() || state.appliedIndex() < committedIndex;
+  }
+}
