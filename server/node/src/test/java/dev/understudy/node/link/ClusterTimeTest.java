@@ -92,7 +92,7 @@ class ClusterTimeTest {
     // Nobody contradicts a later jump.
     wrong.jump(-5_000_000);
     wrong.hear();
-    assertEquals(-10_000, wrong.time.jumpedMillis(), MOST_LATE_MILLIS);
+    assertEquals(-10_000, (double) wrong.time.jumpedMillis(), (double) MOST_LATE_MILLIS);
   }
 
   /** Begins the story, and ends its pause, in each part of a millisecond. */
