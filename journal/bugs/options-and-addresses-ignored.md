@@ -21,6 +21,8 @@
 
 **Fix.** One converter reads every path, and refuses those three forms. `applyTo` reads the file, and `settings()` is built on it. `IdleOptions` has one table of which option needs which. A setting is declared as the servers' or the emulator's, so a new one cannot be left out.
 
+The first pattern knew only `HOST:/PATH`, so `me@vault:backups/chat` and `s3:chat/backup`, as scp and rclone write them, still gave a local backup and success. Now a colon before the first slash makes an address, unless a digit follows it, as in `chat-03:40`.
+
 A server warns where a command refuses. An operator may have left `--replicas` in a unit file, and a refusal would stop a roll with that manager down.
 
 **Tests.** `IdleOptionsTest`, whose cases all fail on release 0.6 but the misspelt setting.

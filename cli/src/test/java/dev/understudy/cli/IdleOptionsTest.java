@@ -75,6 +75,8 @@ class IdleOptionsTest {
         "backup --cluster NOBODY --to s3://chat/backup | is an address",
         "backup --cluster NOBODY --to gs://chat/backup | is an address",
         "backup --cluster NOBODY --to vault:/backups/chat | is an address",
+        "backup --cluster NOBODY --to me@vault:backups/chat | is an address",
+        "backup --cluster NOBODY --to s3:chat/backup | is an address",
         "backup --cluster NOBODY --to=~/backup | $HOME",
         "restore --cluster NOBODY --from file:///backup | is an address",
         "cluster up --dir s3://chat/data | is an address",

@@ -6,8 +6,11 @@ import picocli.CommandLine.TypeConversionException;
 
 /** Reads a path from the command line, and refuses what was meant for another place. */
 public final class LocalPath {
-  /** A URL, or {@code HOST:/PATH}. As a path it would name a directory such as {@code s3:}. */
-  private static final Pattern ADDRESS = Pattern.compile("[^/]+:/");
+  /**
+   * A URL, or {@code HOST:PATH}. As a path it would name a directory such as {@code s3:}. A name
+   * with a time of day in it is none.
+   */
+  private static final Pattern ADDRESS = Pattern.compile("[^/]+:(?![0-9])");
 
   /** A shell leaves the sign alone in {@code --to=~/backup}. */
   private static final Pattern HOME = Pattern.compile("~(/|$)");
