@@ -15,7 +15,7 @@ A call is pinned to one generation. Otherwise a `KeyState` write could begin in 
 | Question | Choice | Why not otherwise |
 |---|---|---|
 | Always reload? | Not if the loader has seen only constants | A stack overflow costs microseconds, so a bad input would get a service without any static state refused. Arrays and collections count as changeable, since `final` says nothing of their contents. |
-| An initialiser's time | A call is still dropped at its limit, but stopped only when it has had that time outside initialisers | With an initialiser of 10 s, every generation would be retired by its first call. |
+| What classes cost to load and initialise | No call is stopped for that time or memory. In the first generation it is still dropped at its limit, and in later ones it waits. | Every generation would be [retired by its first call](bugs/new-classes-are-retired-in-turn.md). |
 | Classes with threads | Reloaded like any other | An exit for each overrun would take down every service whose libraries have a `ThreadLocal` or a pool. The old threads run on, and keep the old classes. |
 | Classes that cannot load twice | Known when an initialiser throws that ended well before. The node then hands over and exits. | A list of suspect calls was the guess that this replaces. |
 | Load and initialise new classes first, and let the call run on if that fails | Not built | Two copies of every table must fit at once, and a call that fills the heap or holds a lock cannot wait. The exit would still be needed. |
@@ -31,7 +31,7 @@ A refused call is dropped rather than sent back. A client would repeat it until 
 
 ## The store's errors are no stops
 
-A miss of the cache also ends a call with an `Error`, as do a failover and the limits on reading and changing. They come only out of a method of the `Store`, where a program must expect an exception anyway, and `finally` blocks run without a limit.
+A miss of the cache also ends a call with an `Error`, as do a failover and the limits on reading and changing. They come only out of a method of the `Store`, where a program must expect an exception anyway, and `finally` blocks have [all of the call's time](bugs/miss-counts-as-a-stop.md).
 
 | Option | Verdict |
 |---|---|

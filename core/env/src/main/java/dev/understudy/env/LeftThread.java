@@ -7,7 +7,13 @@ public interface LeftThread {
   /** All that it has allocated since it started, garbage included. It is -1 once it has ended. */
   long allocatedBytes();
 
-  /** Whether a static initialiser of the service runs. The JVM does not tell who waits for it. */
+  /** The part of that which went into loading and initialising classes. */
+  long initialiserBytes();
+
+  /**
+   * Whether a class of the service is being loaded or initialised. The JVM does not tell who waits
+   * for it.
+   */
   boolean mayWaitForAClass();
 
   /** The id of the thread whose lock it waits for, or {@link #NOBODY}. */

@@ -55,6 +55,11 @@ public final class Leash extends Thread implements LeftThread {
   /** How many static initialisers it is in. Only this thread changes it. */
   private int initialisers;
 
+  /** What it has allocated in those that have ended. */
+  private long endedInitialiserBytes;
+
+  private long bytesBeforeInitialiser;
+
   /** What it has put in the JDK's collections since it was pulled, or last looked at its stack. */
   private int items;
 
@@ -141,26 +146,32 @@ public final class Leash extends Thread implements LeftThread {
   }
 
   /**
-   * Begins a static initialiser, which must run to its end. The JVM would refuse its class to every
-   * later call.
+   * Begins a static initialiser, or the loading of a class, which must run to its end. The JVM
+   * would refuse that class to every later call.
    */
   public static void enterInitialiser() {
-    ALL_INITIALISERS.incrementAndGet();
     if (currentThread() instanceof Leash leash) {
       synchronized (leash.lock) {
+        // This comes before the counts, since it may overflow the stack.
+        if (leash.initialisers == 0) {
+          leash.bytesBeforeInitialiser = leash.allocatedBytes();
+        }
         leash.initialisers++;
         if (leash.pulled) {
           var unused = interrupted();
         }
       }
     }
+    ALL_INITIALISERS.incrementAndGet();
   }
 
   public static void leaveInitialiser() {
     ALL_INITIALISERS.decrementAndGet();
     if (currentThread() instanceof Leash leash) {
       synchronized (leash.lock) {
-        leash.initialisers--;
+        if (--leash.initialisers == 0) {
+          leash.endedInitialiserBytes += leash.allocatedBytes() - leash.bytesBeforeInitialiser;
+        }
         leash.interruptIfDue();
       }
     }
@@ -258,6 +269,14 @@ public final class Leash extends Thread implements LeftThread {
   @Override
   public long allocatedBytes() {
     return Heap.allocatedBy(this);
+  }
+
+  @Override
+  public long initialiserBytes() {
+    synchronized (lock) {
+      return endedInitialiserBytes
+          + (initialisers == 0 ? 0 : allocatedBytes() - bytesBeforeInitialiser);
+    }
   }
 
   @Override

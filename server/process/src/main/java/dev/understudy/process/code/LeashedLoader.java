@@ -199,9 +199,15 @@ public final class LeashedLoader extends URLClassLoader {
         throw new ClassNotFoundException(name);
       }
       byte[] plain = file.readAllBytes();
-      byte[] leashed = leashIfItFits(plain);
-      new ClassReader(plain).accept(new Outline(name), ClassReader.SKIP_CODE);
-      return defineClass(name, leashed, 0, leashed.length);
+      // A call that was stopped for this time would leave the next one to load them all again.
+      Leash.enterInitialiser();
+      try {
+        byte[] leashed = leashIfItFits(plain);
+        new ClassReader(plain).accept(new Outline(name), ClassReader.SKIP_CODE);
+        return defineClass(name, leashed, 0, leashed.length);
+      } finally {
+        Leash.leaveInitialiser();
+      }
     } catch (IOException unreadable) {
       throw new ClassNotFoundException(name, unreadable);
     }

@@ -1,7 +1,9 @@
 package dev.understudy.process.code;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.protocol.CallMessage.Status;
@@ -12,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +55,10 @@ public class StoppedCallTest {
         static { if (StoppedCallTest.REGISTRATIONS.incrementAndGet() > 1) throw new IllegalStateException("taken"); }
         static void use() {}
       }
+      class Costly {
+        static { if (StoppedCallTest.REGISTRATIONS.incrementAndGet() > 1) Base.suffer("wait"); }
+        static void use() {}
+      }
       enum Size { SMALL(1); final int number; Size(int number) { this.number = number; } }
       class Base implements Shop {
         static final String NAME = "constant".trim();
@@ -62,6 +69,7 @@ public class StoppedCallTest {
             case "heap" -> { return new long[Integer.MAX_VALUE].length; }
             case "wait" -> { StoppedCallTest.ARRIVED.release(); StoppedCallTest.GO_ON.acquireUninterruptibly(); }
             case "slow class" -> Slow.use();
+            case "costly" -> Costly.use();
             case "once" -> Once.use();
             default -> {}
           }
@@ -157,6 +165,23 @@ public class StoppedCallTest {
 
     assertEquals(1, node.read(0, "meet", "other", "slow class"));
     assertEquals(0, node.service.reloads().generation());
+  }
+
+  @Test
+  void butItIsNotDroppedForAnInitialiserThatAStopHasRepeated() throws IOException {
+    HostedCode node = host("Stored", Duration.ofSeconds(2));
+    assertEquals(1, node.read(0, "meet", "k", "costly"));
+    assertSays("overflowed", node.read(0, "fill", "k", "stack"));
+
+    CompletableFuture<Object> waiting = node.send(1, "meet", "other", "costly");
+    ARRIVED.acquireUninterruptibly();
+    try {
+      assertThrows(TimeoutException.class, () -> waiting.get(3, SECONDS));
+    } finally {
+      GO_ON.release();
+    }
+
+    assertEquals(1, waiting.join());
   }
 
   @ParameterizedTest

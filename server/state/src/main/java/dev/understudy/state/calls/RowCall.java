@@ -134,6 +134,11 @@ abstract class RowCall extends Invocation {
     return instance.isRetired();
   }
 
+  @Override
+  protected final boolean isInReloadedClasses() {
+    return instance.generation > 0;
+  }
+
   /** Comes before each part of its work. */
   final void requireNotRefused() {
     ClassReloads reloads = runner.shared.reloads;

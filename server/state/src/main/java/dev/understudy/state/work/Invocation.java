@@ -127,6 +127,11 @@ public abstract class Invocation {
     return false;
   }
 
+  /** Whether its classes replace retired ones. It is then not dropped for what they cost. */
+  protected boolean isInReloadedClasses() {
+    return false;
+  }
+
   /** Null if the call returned and broke no limit. */
   public final @Nullable Throwable failure() {
     return failure;

@@ -105,6 +105,7 @@ final class Watchdog {
     Stage stage = Stage.RUNNING;
     int part;
     long allocatedAtStart;
+    long initialiserBytesAtStart;
     long ranNanos;
 
     /** The part of that in which it may have waited for a static initialiser. */
@@ -122,7 +123,7 @@ final class Watchdog {
       this.running = running;
       this.thread = thread;
       method = running.task().method();
-      allocatedAtStart = thread.allocatedBytes();
+      beginCountingBytes();
       part = running.call().part();
       this.ranNanos = ranNanos;
       this.heapShareAtStart = heapShareAtStart;
@@ -137,8 +138,13 @@ final class Watchdog {
       part = now;
       ranNanos = 0;
       initialiserNanos = 0;
-      allocatedAtStart = thread.allocatedBytes();
+      beginCountingBytes();
       return true;
+    }
+
+    private void beginCountingBytes() {
+      initialiserBytesAtStart = thread.initialiserBytes();
+      allocatedAtStart = thread.allocatedBytes();
     }
 
     void watchLock() {
@@ -160,6 +166,10 @@ final class Watchdog {
 
     long allocatedBytes() {
       return thread.allocatedBytes() - allocatedAtStart;
+    }
+
+    long initialiserBytes() {
+      return thread.initialiserBytes() - initialiserBytesAtStart;
     }
 
     boolean hasFilled(double heapShare, long innocentBytes) {
@@ -305,9 +315,11 @@ final class Watchdog {
     if (mayWaitForAClass(each)) {
       each.initialiserNanos += TICK_NANOS;
     }
-    String why = reasonToEnd(each, each.ranNanos, heapShare);
-    // Stopping it for an initialiser's time would only have new classes take as long again.
-    boolean mustStop = reasonToEnd(each, each.ranNanos - each.initialiserNanos, heapShare) != null;
+    // Stopping it for what its classes cost would only have new classes cost as much again.
+    String ownFault = reasonToEnd(each, true, heapShare);
+    boolean mustStop = ownFault != null;
+    String why =
+        mustStop || call.isInReloadedClasses() ? ownFault : reasonToEnd(each, false, heapShare);
     // The limits may have been those of the next part, so this is asked after them.
     if (each.hasMovedOn()) {
       return;
@@ -321,13 +333,6 @@ final class Watchdog {
     }
     if (each.stage == Stage.REVOKED && mustStop) {
       each.stage = Stage.ENDING;
-      each.thread.askToEnd();
-    } else if (each.stage == Stage.RUNNING
-        && !call.isAbandoned()
-        && call.failure != null
-        && !call.inState) {
-      // It has caught its store's error. It is waited for, as it may have to run again.
-      each.announceStop();
       each.thread.askToEnd();
     }
   }
@@ -388,15 +393,18 @@ final class Watchdog {
         && call.mayBeBlamedForHeap();
   }
 
-  private @Nullable String reasonToEnd(Aside each, long ranNanos, double heapShare) {
+  private @Nullable String reasonToEnd(Aside each, boolean excusesClasses, double heapShare) {
     Invocation call = each.running.call();
+    long ranNanos = each.ranNanos - (excusesClasses ? each.initialiserNanos : 0);
+    // In this order, an initialiser that is running never counts as the call's own code.
+    long bytes = each.allocatedBytes() - (excusesClasses ? each.initialiserBytes() : 0);
     if (!call.isLimited()) {
       return null;
     } else if (isOverdue(each, ranNanos)) {
       return "ran for over " + limitNanos / 1_000_000 * call.patience() + " ms";
-    } else if (each.allocatedBytes() > call.memoryBytes()) {
+    } else if (bytes > call.memoryBytes()) {
       return "allocated over " + (call.memoryBytes() >> 20) + " MiB (see call_memory)";
-    } else if (hoards(each, heapShare)) {
+    } else if (bytes > INNOCENT_BYTES / aside.size() && hoards(each, heapShare)) {
       return "was filling the heap";
     }
     return null;

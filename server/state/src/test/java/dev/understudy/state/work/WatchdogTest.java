@@ -32,6 +32,8 @@ class WatchdogTest {
   private static final int QUICK = 2;
   private static final int GREEDY = 3;
   private static final int LOCKING = 4;
+  private static final int CLEANING_UP = 5;
+  private static final int GREEDY_CLASS = 6;
 
   /** They are counted for the whole process. */
   private static final String INITIALISERS = "static initialisers";
@@ -137,6 +139,22 @@ class WatchdogTest {
     call(GREEDY);
 
     assertEquals(fillsTheHeap, wasStopped.get(1, MINUTES));
+  }
+
+  @Test
+  void soIsOneThatCleansUpAfterAnErrorOfItsStore() throws Exception {
+    call(CLEANING_UP);
+
+    assertFalse(wasStopped.get(1, MINUTES));
+  }
+
+  @Test
+  @ResourceLock(INITIALISERS)
+  void noCallIsStoppedForWhatAStaticInitialiserKeeps() throws Exception {
+    heapShareOfACall = 0.8;
+    call(GREEDY_CLASS);
+
+    assertFalse(wasStopped.get(1, MINUTES));
   }
 
   @Test
@@ -272,6 +290,15 @@ class WatchdogTest {
           release.join();
         } else if (method == GREEDY) {
           allocate();
+          awaitStop();
+        } else if (method == GREEDY_CLASS) {
+          Leash.enterInitialiser();
+          allocate();
+          Leash.leaveInitialiser();
+          awaitStop();
+        } else if (method == CLEANING_UP) {
+          failure = new Breach("has missed the cache");
+          awaitStop();
         } else if (method == LOCKING) {
           lock.lock();
           try {
@@ -288,12 +315,15 @@ class WatchdogTest {
           allocated = new byte[1 << 20];
         }
         inSlowCalls.incrementAndGet();
+      }
+
+      private void awaitStop() {
         ticks.drainPermits();
         try {
           ticks.acquire(10);
           wasStopped.complete(false);
         } catch (InterruptedException stopped) {
-          wasStopped.complete(allocated.length > 0);
+          wasStopped.complete(method == CLEANING_UP || allocated.length > 0);
         }
       }
 
