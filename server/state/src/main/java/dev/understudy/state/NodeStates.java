@@ -5,6 +5,7 @@ import dev.understudy.env.SlicedWalk;
 import dev.understudy.log.NodeLog;
 import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.Role;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.NamedService;
@@ -23,6 +24,7 @@ import dev.understudy.state.machine.Position;
 import dev.understudy.state.mail.BlockedKeys;
 import dev.understudy.state.memory.MemoryEngine;
 import dev.understudy.state.runs.RunEngine;
+import dev.understudy.state.streams.StreamEngine;
 import dev.understudy.state.work.ProcessDamage;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -132,7 +134,7 @@ public final class NodeStates implements NodeState {
     idWindowMillis = settings.idWindowMillis();
     mostIdBytes = settings.idBytes();
     Host host = new Host(env, service, settings, observer, new EngineEvents());
-    engine = store == null ? new MemoryEngine(host) : new RunEngine(host, store);
+    engine = store == null ? new MemoryEngine(host) : new StreamEngine(new RunEngine(host, store));
 
     ReplicaSizes census =
         new ReplicaSizes(new SlicedWalk(env), partitions, settings.ballastBytes());
@@ -187,7 +189,34 @@ public final class NodeStates implements NodeState {
   }
 
   @Override
+  public void onStream(int stream, PartitionRanges ofStream) {
+    PartitionHandle handle = partitions.get(stream);
+    if (streams().onStream(stream, ofStream) && handle != null && handle.isAttached()) {
+      // A peer has asked for it, and was told of an empty partition.
+      handle.startEmpty();
+    }
+  }
+
+  @Override
+  public PartitionCalls.InStream inStream(int partition) {
+    return new StreamPartition(partition(streams().streamOf(partition)), partition);
+  }
+
+  private StreamEngine streams() {
+    if (engine instanceof StreamEngine streams) {
+      return streams;
+    }
+    throw new IllegalStateException(
+        "streams need the disk store, and this node has the memory store");
+  }
+
+  @Override
   public void remove(int partition) {
+    PartitionRanges ofStream =
+        engine instanceof StreamEngine streams ? streams.partitionsOf(partition) : null;
+    if (ofStream != null) {
+      ofStream.stream().forEach(holdbacks::remove);
+    }
     holdbacks.remove(partition);
     copies.cancel(partition);
     PartitionHandle handle = partitions.remove(partition);
@@ -462,7 +491,7 @@ public final class NodeStates implements NodeState {
     public void onDamaged(int partition, String reason) {
       raiseDamage(partition, reason);
       boolean countedOn = !partition(partition).isShelved();
-      if (engine instanceof RunEngine) {
+      if (engine instanceof StreamEngine) {
         partition(partition).abandon();
       } else {
         // A damaged checkpoint has been set aside.

@@ -66,6 +66,18 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
   }
 
   @Override
+  public long reachedIndex() {
+    Position ahead = exists() ? node.engine.ahead(partition) : null;
+    return ahead == null ? appliedIndex() : ahead.index();
+  }
+
+  /** Whether parts of a stream's state are ahead of the rest, and its log cannot make up for it. */
+  private boolean isTorn() {
+    Position ahead = node.engine.ahead(partition);
+    return ahead != null && !ahead.isIn(ownLog());
+  }
+
+  @Override
   public void listParts(List<Object> found) {
     found.add(this);
     if (live != null) {
@@ -239,7 +251,7 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
 
   @Override
   public void repair(Supplier<List<Address>> sources, Runnable done) {
-    long minIndex = foreignCall == null ? appliedIndex() : appliedIndex() + 1;
+    long minIndex = foreignCall == null ? reachedIndex() : appliedIndex() + 1;
     awaitsRepair = live != null && live.stop() != null && !Stop.isWhole(live.stop());
     giveWayToCopy();
     node.copies.receive(
@@ -336,7 +348,7 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
 
   @Override
   public boolean isInLog() {
-    return durable != null && durable.isIn(ownLog());
+    return durable != null && durable.isIn(ownLog()) && !isTorn();
   }
 
   @Override
@@ -350,6 +362,9 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
       shelved = false;
     }
     alignLog();
+    if (isTorn()) {
+      node.engine.acceptAhead(partition);
+    }
   }
 
   @Override
@@ -393,6 +408,10 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
     }
   }
 
+  boolean isAttached() {
+    return live != null;
+  }
+
   boolean isShelved() {
     return shelved;
   }
@@ -408,6 +427,9 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
         shelveState();
       } else {
         alignLog();
+        if (isTorn()) {
+          shelveState();
+        }
       }
     } else if (index > 0 || hasItsLog) {
       node.env.reached("a shelved state is found");
@@ -492,7 +514,7 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
 
   @Override
   public void export(long minIndex, Consumer<Snapshots.@Nullable Export> then) {
-    if (exists() && appliedIndex() >= minIndex) {
+    if (exists() && appliedIndex() >= Math.max(minIndex, reachedIndex())) {
       live().export(then);
     } else {
       then.accept(null);
@@ -528,7 +550,7 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
     }
   }
 
-  private LiveState live() {
+  LiveState live() {
     if (live == null) {
       if (durable == null) {
         throw new IllegalStateException("partition " + partition + " has no state here");

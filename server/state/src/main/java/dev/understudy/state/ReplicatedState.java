@@ -25,6 +25,14 @@ public interface ReplicatedState {
   /** The index of the last entry given to {@link #apply}, or of the checkpoint or copy. */
   long appliedIndex();
 
+  /**
+   * The last entry of which it may hold anything, which was committed. That is beyond {@link
+   * #appliedIndex} only while a stream replays its log after a start.
+   */
+  default long reachedIndex() {
+    return appliedIndex();
+  }
+
   /** What the loop uses of it. See {@link dev.understudy.env.Warmable#listParts}. */
   void listParts(List<Object> found);
 

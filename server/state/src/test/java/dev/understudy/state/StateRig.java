@@ -40,6 +40,7 @@ final class StateRig implements NodeState.Listener, NodeLog.Listener {
   final List<Integer> damaged = new ArrayList<>();
   Kind kind;
   StateSettings settings = StateSettings.DEFAULTS.withWriteBackBytes(4096);
+  int workers = 1;
   NodeLog log;
   NodeState states;
   private BoundService service;
@@ -68,7 +69,7 @@ final class StateRig implements NodeState.Listener, NodeLog.Listener {
         log,
         service,
         settings,
-        kind == Kind.DISK ? new DiskStore(1) : null,
+        kind == Kind.DISK ? new DiskStore(workers) : null,
         (host, engine) ->
             (partition, stored, owner) -> {
               throw new AssertionError("this rig has no heap data to convert");
@@ -119,12 +120,16 @@ final class StateRig implements NodeState.Listener, NodeLog.Listener {
     long applied = states.partition(partition).appliedIndex();
     for (int name = 0; name < NAMES; name++) {
       long expected = applied / NAMES + (name > 0 && name <= applied % NAMES ? 1 : 0);
-      byte[] command = service.contract().method("value").encode("c" + name);
       assertEquals(
           new Outcome(Status.OK, expected),
-          await(answer -> states.partition(partition).read(command, answer)),
+          value(states.partition(partition), "c" + name),
           "seed " + world.seed());
     }
+  }
+
+  Outcome value(PartitionCalls partition, String name) {
+    byte[] command = service.contract().method("value").encode(name);
+    return await(answer -> partition.read(command, answer));
   }
 
   void checkpoint(int partition) {

@@ -22,6 +22,17 @@ public interface Engine {
    */
   Snapshots.Import startImport(int partition, Position position, Consumer<LiveState> built);
 
+  /**
+   * The entry through which parts of a stream's state may go, if that is beyond those that it has
+   * been given. Its log must lead there.
+   */
+  default @Nullable Position ahead(int number) {
+    return null;
+  }
+
+  /** An operator goes on from such a state, although its log does not lead there. */
+  default void acceptAhead(int number) {}
+
   /** Reports a partition's state as damaged, if the opening has found it so. */
   default void tellKnownDamage(int partition) {}
 

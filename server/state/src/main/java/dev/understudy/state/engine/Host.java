@@ -9,7 +9,6 @@ import dev.understudy.service.Versions;
 import dev.understudy.service.schema.CodeHistory;
 import dev.understudy.state.Holdbacks;
 import dev.understudy.state.StateSettings;
-import dev.understudy.state.Stop;
 import dev.understudy.state.ids.IdAccount;
 import dev.understudy.state.ids.Mode;
 import dev.understudy.state.machine.PartitionMachine;
@@ -18,7 +17,6 @@ import dev.understudy.state.mail.BlockedKeys;
 import dev.understudy.state.rows.Groups;
 import dev.understudy.state.snapshot.SnapshotId;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** What an engine works with, and whom it tells. */
 public record Host(
@@ -29,26 +27,7 @@ public record Host(
   }
 
   /** What happens to attached states. */
-  public interface Events {
-    void onReady(int partition);
-
-    /**
-     * The state is durable at a position.
-     *
-     * @param costBytes what the next checkpoint will write at least
-     */
-    void onDurable(int partition, Position position, long costBytes);
-
-    /** The state is of no more use. */
-    void onDamaged(int partition, String reason);
-
-    /** Some rows are out of use, or with null none is any more. The state goes on with the rest. */
-    default void onHealth(int partition, @Nullable Stop stop) {
-      if (stop != null && stop.lasts()) {
-        onDamaged(partition, stop.reason());
-      }
-    }
-
+  public interface Events extends StateEvents {
     /** The state is to be saved again if it is loaded, and otherwise to try loading. */
     default void onCheckpointSpoilt(int partition) {}
 

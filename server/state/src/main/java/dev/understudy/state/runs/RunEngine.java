@@ -97,9 +97,7 @@ public final class RunEngine implements Engine {
             (one, other) -> one.position().index() > other.position().index() ? one : other);
       }
       for (StoredRuns stored : latest.values()) {
-        RunState state = new RunState(this, stored, damageOf(stored));
-        states.put(stored.partition(), state);
-        catalog.adopt(state, stored);
+        adopt(stored);
         positions.put(stored.partition(), stored.position());
       }
       catalog.onOpened(manifest);
@@ -112,6 +110,17 @@ public final class RunEngine implements Engine {
     then.accept(positions);
   }
 
+  /** Makes those runs the state of a partition that has none. The durable list must have them. */
+  public void adopt(StoredRuns stored) {
+    RunState state = new RunState(this, stored, damageOf(stored));
+    states.put(stored.partition(), state);
+    catalog.adopt(state, stored);
+  }
+
+  public boolean has(int partition) {
+    return states.containsKey(partition);
+  }
+
   private static @Nullable String damageOf(StoredRuns stored) {
     return stored.runs().stream()
         .filter(run -> run.end() > run.file.length)
@@ -121,7 +130,7 @@ public final class RunEngine implements Engine {
   }
 
   @Override
-  public LiveState attach(int partition, Position position) {
+  public RunState attach(int partition, Position position) {
     return states.computeIfAbsent(
         partition,
         unused -> new RunState(this, new StoredRuns(partition, position, List.of()), null));
@@ -138,11 +147,19 @@ public final class RunEngine implements Engine {
 
   @Override
   public Snapshots.Import startImport(int partition, Position position, Consumer<LiveState> built) {
-    return new RunImport(this, partition, position, built);
+    return RunImport.ofPartition(
+        this,
+        partition,
+        position,
+        (from, stored, done) -> {
+          stored.runs().get(0).throughIndex = position.index();
+          catalog.list(from, stored, () -> {});
+          from.endOnceListed(() -> install(from, stored, built), done);
+        });
   }
 
   /** Hands over an imported state, whose taker closes the old one, and then erases that. */
-  void install(RunImport from, StoredRuns stored, Consumer<LiveState> built) {
+  private void install(RunImport from, StoredRuns stored, Consumer<LiveState> built) {
     RunState imported = new RunState(this, stored, null);
     catalog.transfer(from, imported);
     RunState old = states.put(stored.partition(), imported);
@@ -152,7 +169,12 @@ public final class RunEngine implements Engine {
 
   @Override
   public void erase(int partition) {
-    erase(states.remove(partition), Position.EMPTY);
+    erase(partition, Position.EMPTY);
+  }
+
+  /** The same where a state at that position is about to take its place. */
+  public void erase(int partition, Position replacement) {
+    erase(states.remove(partition), replacement);
   }
 
   /** A damaged state may have been given up for want of a better one, with most rows intact. */
@@ -235,6 +257,21 @@ public final class RunEngine implements Engine {
 
   boolean hasTooManyRuns() {
     return withTooManyRuns > 0;
+  }
+
+  /** As {@link RunState#isBusy}, for one who has work for any worker. */
+  public boolean isBusy(Runnable onReady) {
+    for (RunWorker worker : workers) {
+      if (worker.busy.holdsBack(onReady)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The same for {@link RunState#isBehind}. */
+  public boolean isBehind(Runnable onReady) {
+    return workers.stream().anyMatch(worker -> worker.behind.holdsBack(onReady));
   }
 
   @Override

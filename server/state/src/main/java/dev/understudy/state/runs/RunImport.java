@@ -8,33 +8,25 @@ import dev.understudy.env.Environment;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.state.copy.Snapshots;
-import dev.understudy.state.engine.LiveState;
-import dev.understudy.state.ids.RequestIds;
 import dev.understudy.state.machine.Position;
-import dev.understudy.state.runs.file.Run;
 import dev.understudy.state.runs.file.RunOutput;
 import dev.understudy.state.runs.file.StoredRuns;
 import dev.understudy.state.snapshot.SnapshotReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a copy as one run in a file of its own, which no manifest lists until it is whole. */
+/** Writes a copy as one run for each partition, in a file that is not listed until it is whole. */
 public final class RunImport implements Snapshots.Import {
   /** Each trip to the bulk worker and the disk takes two turns of the loop, so blocks share one. */
   private static final int WAITING_BYTES = 1 << 20;
 
   private final RunEngine engine;
   private final Environment env;
-  private final int partition;
-  private final Position position;
-  private final Ending ending;
-  private final SnapshotReader reader;
+  private final Blocks blocks;
+  private final Ending<List<StoredRuns>> ending;
   private final RunOutput output;
   private List<byte[]> waiting = new ArrayList<>();
   private int waitingBytes;
@@ -47,28 +39,41 @@ public final class RunImport implements Snapshots.Import {
   private boolean ended;
 
   // These belong to the bulk worker.
-  private final OrderedRows rows;
-  private @Nullable Run made;
+  private final ImportedRuns runs;
+  private List<StoredRuns> made = List.of();
 
-  /** Takes the run once it is synced. Unless it lists or holds that, the file goes. */
-  public interface Ending {
-    void onWritten(RunImport from, Run made, Completion done);
+  /** Takes apart the blocks of a copy, on the bulk worker. */
+  public interface Blocks {
+    void read(byte[] block, ImportedRuns into);
   }
 
-  /** The run becomes the partition's state. */
-  RunImport(RunEngine engine, int partition, Position position, Consumer<LiveState> built) {
-    this(engine, partition, position, (from, made, done) -> from.commit(made, built, done));
+  /** Takes the runs once they are synced. Unless it lists or holds them, the file goes. */
+  public interface Ending<T> {
+    void onWritten(RunImport from, T made, Completion done);
   }
 
-  public RunImport(RunEngine engine, int partition, Position position, Ending ending) {
+  public RunImport(RunEngine engine, Blocks blocks, Ending<List<StoredRuns>> ending) {
     this.engine = engine;
-    this.partition = partition;
-    this.position = position;
+    this.blocks = blocks;
     this.ending = ending;
     env = engine.host.env();
-    reader = new SnapshotReader(engine.host.identity(partition, position));
     output = new RunOutput(env, engine.catalog, Lane.BULK, new Encoder(0));
-    rows = new OrderedRows(output.builder);
+    runs = new ImportedRuns(engine.host, output.builder, engine.hour());
+  }
+
+  /** The blocks are those of one snapshot. */
+  public static RunImport ofPartition(
+      RunEngine engine, int partition, Position position, Ending<StoredRuns> ending) {
+    return new RunImport(
+        engine,
+        (block, into) -> into.add(partition, position, block, 0, block.length),
+        (from, made, done) -> {
+          if (made.isEmpty()) {
+            done.onComplete(new IOException("the snapshot ends early"));
+          } else {
+            ending.onWritten(from, made.get(0), done);
+          }
+        });
   }
 
   @Override
@@ -90,14 +95,13 @@ public final class RunImport implements Snapshots.Import {
       return;
     }
     working = true;
-    List<byte[]> blocks = waiting;
+    List<byte[]> taken = waiting;
     waiting = new ArrayList<>();
     waitingBytes = 0;
-    besideLoop(() -> blocks.forEach(this::read), this::writeIfWorthIt, this::onWorked);
-  }
-
-  private void read(byte[] block) {
-    reader.add(block, 0, block.length, (name, count, bytes) -> rowsOf(name));
+    besideLoop(
+        () -> taken.forEach(block -> blocks.read(block, runs)),
+        this::writeIfWorthIt,
+        this::onWorked);
   }
 
   private void writeIfWorthIt() {
@@ -119,11 +123,6 @@ public final class RunImport implements Snapshots.Import {
     }
   }
 
-  private BiConsumer<byte[], byte[]> rowsOf(byte[] name) {
-    rows.group(name);
-    return rows::row;
-  }
-
   @Override
   public void finish(Completion done) {
     if (failed != null) {
@@ -134,32 +133,23 @@ public final class RunImport implements Snapshots.Import {
       return;
     }
     long hour = engine.hour();
-    Runnable written = () -> ending.onWritten(this, Objects.requireNonNull(made), done);
+    Runnable written = () -> ending.onWritten(this, made, done);
     besideLoop(
-        () -> endRun(hour), () -> output.write(true, unlessEnded(orFail(written, done))), done);
+        () -> made = runs.end(hour),
+        () -> output.write(true, unlessEnded(orFail(written, done))),
+        done);
   }
 
-  private void endRun(long hour) {
-    byte[] ids = reader.ids();
-    if (ids.length > 0) {
-      // Malformed ids are refused now, and not at the partition's first write.
-      RequestIds.decode(ids, engine.host.settings().idWindowMillis());
-    }
-    made = rows.end(ids, hour);
-  }
-
-  private void commit(Run run, Consumer<LiveState> built, Completion done) {
-    run.throughIndex = position.index();
-    StoredRuns stored = new StoredRuns(partition, position, List.of(run));
-    engine.catalog.list(this, stored, () -> {});
-    Runnable install =
+  /** Installs what the ending has listed, once that is durable. */
+  public void endOnceListed(Runnable install, Completion done) {
+    Runnable end =
         () -> {
           ended = true;
           output.close();
-          engine.install(this, stored, built);
+          install.run();
           done.onComplete(null);
         };
-    engine.catalog.sync(unlessEnded(orFail(install, done)));
+    engine.catalog.sync(unlessEnded(orFail(end, done)));
   }
 
   @Override

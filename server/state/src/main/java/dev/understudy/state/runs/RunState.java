@@ -10,6 +10,7 @@ import dev.understudy.state.calls.StoreCalls;
 import dev.understudy.state.copy.Copies;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.LiveState;
+import dev.understudy.state.engine.StateEvents;
 import dev.understudy.state.ids.RequestIds;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.runs.block.BlockCache;
@@ -53,6 +54,7 @@ public final class RunState implements LiveState {
   private final Layers layers;
   private final StoreCalls calls;
   private final Runnable onReady = this::onReady;
+  private StateEvents events;
   private boolean takesCalls;
   private boolean isBeingMended;
   private long appliedIndex;
@@ -64,6 +66,7 @@ public final class RunState implements LiveState {
   RunState(RunEngine engine, StoredRuns stored, @Nullable String damage) {
     this.engine = engine;
     this.stored = stored;
+    events = engine.host.events();
     partition = stored.partition();
     worker = engine.workerOf(partition);
     health = new RunHealth(engine, this);
@@ -75,6 +78,11 @@ public final class RunState implements LiveState {
     // These are for the worker, which lets go of them when it has others.
     engine.catalog.hold(stored.runs());
     countSurplus();
+  }
+
+  /** It is part of a stream's state, which hears from it in the node's place. */
+  public void reportTo(StateEvents stream) {
+    events = stream;
   }
 
   /** No write may wait for merges that damage rules out. */
@@ -104,6 +112,13 @@ public final class RunState implements LiveState {
   void onPaused(BadRead failure) {
     health.onFailed("a call", failure);
     awaited = failure.run.isFlawed && !layers.goesWithout(failure) ? failure : null;
+    if (awaited != null) {
+      events.onPaused(partition);
+    }
+  }
+
+  public boolean isPaused() {
+    return awaited != null;
   }
 
   /** Work that still cannot go on pauses again. */
@@ -117,7 +132,7 @@ public final class RunState implements LiveState {
   public void onHealthChanged() {
     countSurplus();
     engine.merger.consider(this);
-    engine.host.events().onHealth(partition, health.stop());
+    events.onHealth(partition, health.stop());
   }
 
   @Override
@@ -187,6 +202,7 @@ public final class RunState implements LiveState {
     stored = next;
     countSurplus();
     engine.catalog.list(this, next, flushed == 0 ? () -> {} : () -> onDurable(position));
+    events.onListed(next.bytes() - Run.bytesOf(old), flushed > 0);
     engine.catalog.hold(next.runs());
     afterWorker(() -> layers.use(next.runs(), flushed), () -> engine.catalog.release(old));
   }
@@ -335,7 +351,7 @@ public final class RunState implements LiveState {
   private void onDurable(Position position) {
     if (!isClosed()) {
       durable = position;
-      engine.host.events().onDurable(partition, position, idsLength());
+      events.onDurable(partition, position, idsLength());
     }
   }
 
@@ -346,14 +362,14 @@ public final class RunState implements LiveState {
 
   private void onReady() {
     if (!isClosed()) {
-      engine.host.events().onReady(partition);
+      events.onReady(partition);
     }
   }
 
   public void onDamaged(String reason) {
     isUnreadable = true;
     if (!isClosed()) {
-      engine.host.events().onDamaged(partition, reason);
+      events.onDamaged(partition, reason);
     }
   }
 }

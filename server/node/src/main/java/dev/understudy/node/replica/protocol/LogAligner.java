@@ -92,7 +92,7 @@ public final class LogAligner {
    * on its way, may belong to a history that an operator has given up.
    */
   void continueAfter(long index) {
-    if (predatesRecovery() && (!state.exists() || state.appliedIndex() > index)) {
+    if (predatesRecovery() && (!state.exists() || state.reachedIndex() > index)) {
       discardState();
     }
     finishErasing();

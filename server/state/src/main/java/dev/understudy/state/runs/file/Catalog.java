@@ -16,6 +16,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,11 @@ public final class Catalog {
   /** By whoever lists it. A partition has two while a copy takes the place of its state. */
   private final Map<Object, StoredRuns> listed = new LinkedHashMap<>();
 
+  private final Map<Integer, StoredStream> streams = new TreeMap<>();
+
+  /** By import, the copies of streams that are whole, and have yet to be installed. */
+  private final Map<Object, StreamCopy> copies = new LinkedHashMap<>();
+
   private final TreeMap<Long, RunFile> files = new TreeMap<>();
   private long nextFile = 1;
   private boolean exists;
@@ -53,6 +59,8 @@ public final class Catalog {
   private boolean saving;
   private long restUntilNanos;
   private @Nullable Timer rest;
+
+  private record StreamCopy(StoredStream stream, List<StoredRuns> states) {}
 
   public Catalog(Host host, WriteFailures writeFailures) {
     this.host = host;
@@ -76,6 +84,7 @@ public final class Catalog {
   /** Comes after the last {@link #adopt}, and deletes the files that no state uses. */
   public void onOpened(StoreManifest manifest) {
     exists = true;
+    manifest.streams().forEach(stream -> streams.put(stream.number(), stream));
     nextFile = Math.max(nextFile, manifest.nextFile());
     if (manifest.states().size() > listed.size()) {
       // The states that lost to a later one stay until no manifest lists them.
@@ -123,11 +132,56 @@ public final class Catalog {
 
   public void unlist(Object lister) {
     StoredRuns old = listed.remove(lister);
+    StreamCopy copy = copies.remove(lister);
     if (old != null) {
+      erase(List.of(old));
+    } else if (copy != null) {
+      erase(copy.states);
+    }
+  }
+
+  private void erase(List<StoredRuns> states) {
+    for (StoredRuns old : states) {
       old.runs().forEach(run -> run.file.erasedBytes += run.bytes());
       retire(old);
+    }
+    onErased();
+  }
+
+  public List<StoredStream> streams() {
+    return List.copyOf(streams.values());
+  }
+
+  /** It is saved together with whatever else is listed in this turn. */
+  public void list(StoredStream stream, Runnable whenDurable) {
+    streams.put(stream.number(), stream);
+    onceDurable.add(whenDurable);
+    onChanged();
+  }
+
+  /** Its partitions must be unlisted in the same turn. */
+  public void unlistStream(int number) {
+    if (streams.remove(number) != null) {
       onErased();
     }
+  }
+
+  /** Lists all the states of a stream at once. Their runs must be synced. */
+  public void listCopy(Object lister, StoredStream stream, List<StoredRuns> states) {
+    for (StoredRuns state : states) {
+      state.runs().forEach(run -> run.throughIndex = state.position().index());
+      count(state, 1);
+      hold(state.runs());
+    }
+    copies.put(lister, new StreamCopy(stream, states));
+    onChanged();
+  }
+
+  /** Each state of that copy has been given to {@link #adopt}. */
+  public void onCopyAdopted(Object lister) {
+    StreamCopy copy = Objects.requireNonNull(copies.remove(lister));
+    copy.states.forEach(this::retire);
+    list(copy.stream, () -> {});
   }
 
   private void onErased() {
@@ -246,11 +300,24 @@ public final class Catalog {
     List<Completion> served = waiting;
     onceDurable = new ArrayList<>();
     waiting = new ArrayList<>();
-    StoreManifest manifest =
-        new StoreManifest(host.events().owner(), nextFile, List.copyOf(listed.values()));
     env.offloadBulk(
-        manifest::encode,
+        manifest()::encode,
         bytes -> replace(bytes, failure -> onSaved(durable, served, bytes.length, failure)));
+  }
+
+  /** Of a stream's state and its copy, only the later is in it, so that a start cannot mix them. */
+  private StoreManifest manifest() {
+    List<StoredRuns> states = new ArrayList<>(listed.values());
+    Map<Integer, StoredStream> latest = new TreeMap<>(streams);
+    for (StreamCopy copy : copies.values()) {
+      StoredStream old = latest.get(copy.stream.number());
+      if (old == null || old.low().index() <= copy.stream.low().index()) {
+        latest.put(copy.stream.number(), copy.stream);
+        states.removeIf(state -> copy.stream.partitions().contains(state.partition()));
+        states.addAll(copy.states);
+      }
+    }
+    return new StoreManifest(host.events().owner(), nextFile, states, List.copyOf(latest.values()));
   }
 
   /** The first sync of the directory is for new files of runs, whose names must not come later. */

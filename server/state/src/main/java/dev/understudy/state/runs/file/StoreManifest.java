@@ -13,12 +13,23 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Lists every stored state. Its file has it twice, since all of them are lost with it. */
-public record StoreManifest(Owner owner, long nextFile, List<StoredRuns> states) {
+public record StoreManifest(
+    Owner owner, long nextFile, List<StoredRuns> states, List<StoredStream> streams) {
   public static final String NAME = "store-list";
   private static final int VERSION = 1;
 
+  /**
+   * Only a list with streams has it, since earlier releases would take their partitions for lone.
+   */
+  private static final int WITH_STREAMS = 2;
+
+  public StoreManifest(Owner owner, long nextFile, List<StoredRuns> states) {
+    this(owner, nextFile, states, List.of());
+  }
+
   public byte[] encode() {
-    Encoder out = new Encoder(64 + 96 * states.size()).putInt(0).putVar(VERSION);
+    Encoder out = new Encoder(64 + 96 * states.size()).putInt(0);
+    out.putVar(streams.isEmpty() ? VERSION : WITH_STREAMS);
     owner.encode(out).putVar(nextFile).putVar(states.size());
     for (StoredRuns state : states) {
       out.putVar(state.partition()).putVar(state.position().index());
@@ -32,6 +43,10 @@ public record StoreManifest(Owner owner, long nextFile, List<StoredRuns> states)
     }
     for (StoredRuns state : states) {
       state.runs().forEach(run -> out.putVar(state.position().index() - run.throughIndex));
+    }
+    if (!streams.isEmpty()) {
+      out.putVar(streams.size());
+      streams.forEach(stream -> stream.encode(out));
     }
     byte[] twice = TwoCopyFile.of(out.toBytes(), 0);
     int half = twice.length / 2;
@@ -53,9 +68,12 @@ public record StoreManifest(Owner owner, long nextFile, List<StoredRuns> states)
 
   private static StoreManifest decode(Decoder in, LongFunction<RunFile> files) {
     long version = in.getVar();
-    if (version != VERSION) {
+    if (version != VERSION && version != WITH_STREAMS) {
       throw new IllegalStateException(
-          "the disk store has format " + version + ", and this build reads only " + VERSION);
+          "the disk store has format "
+              + version
+              + ", and this build reads only up to "
+              + WITH_STREAMS);
     }
     Owner owner = Owner.decode(in);
     long nextFile = in.getVar();
@@ -73,7 +91,11 @@ public record StoreManifest(Owner owner, long nextFile, List<StoredRuns> states)
         run.throughIndex = state.position().index() - (in.remaining() > 0 ? in.getVar() : 0);
       }
     }
-    return new StoreManifest(owner, nextFile, states);
+    List<StoredStream> streams = new ArrayList<>();
+    for (int left = version == WITH_STREAMS ? in.getCount() : 0; left > 0; left--) {
+      streams.add(StoredStream.decode(in));
+    }
+    return new StoreManifest(owner, nextFile, states, streams);
   }
 
   private static Run decodeRun(Decoder in, LongFunction<RunFile> files) {

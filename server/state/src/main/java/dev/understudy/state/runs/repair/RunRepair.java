@@ -124,8 +124,11 @@ public final class RunRepair implements Snapshots {
   @Override
   public Import startImport(int partition, long index, long term) {
     Position position = new Position(index, term);
-    return new RunImport(
-        engine, partition, position, (from, rows, done) -> onFetched(from, position, rows, done));
+    return RunImport.ofPartition(
+        engine,
+        partition,
+        position,
+        (from, made, done) -> onFetched(from, position, made.runs().get(0), done));
   }
 
   private void onFetched(RunImport from, Position position, Run rows, Completion done) {
