@@ -113,7 +113,8 @@ class EraseTest {
   private static void awaitHolders(Path place, Predicate<List<String>> areRight)
       throws IOException {
     long deadline = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
-    for (List<String> found; !areRight.test(found = holders(place.toFile())); ) {
+    List<String> found = holders(place.toFile());
+    for (; !areRight.test(found); found = holders(place.toFile())) {
       assertTrue(System.nanoTime() < deadline, found.toString());
       Waiting.millis(300);
     }

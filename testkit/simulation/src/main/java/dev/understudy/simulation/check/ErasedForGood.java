@@ -11,13 +11,14 @@ import dev.understudy.state.machine.EraseKey;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.rows.Changes;
 import dev.understudy.state.rows.GroupTable;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +38,7 @@ public final class ErasedForGood {
 
   private static final class Followed {
     final GroupTable rows = new GroupTable(0);
-    final Map<String, Set<ByteBuffer>> groupsByKey = new HashMap<>();
+    final Map<String, Set<byte[]>> groupsByKey = new HashMap<>();
     final Map<String, Long> erasedMillis = new HashMap<>();
     final Set<EraseKey> done = new HashSet<>();
 
@@ -55,9 +56,7 @@ public final class ErasedForGood {
             String key = ownerOf(group);
             if (key != null) {
               changed.add(key);
-              groupsByKey
-                  .computeIfAbsent(key, first -> new HashSet<>())
-                  .add(ByteBuffer.wrap(group));
+              groupsByKey.computeIfAbsent(key, first -> new TreeSet<>(Arrays::compare)).add(group);
             }
             return rows.rows(group);
           });
@@ -84,7 +83,7 @@ public final class ErasedForGood {
       if (!done.add(erase)) {
         return "erases " + key + " again for the same command";
       } else if (groupsByKey.getOrDefault(key, Set.of()).stream()
-          .anyMatch(group -> !rowsOf(group.array()).isEmpty())) {
+          .anyMatch(group -> !rowsOf(group).isEmpty())) {
         return "leaves rows of " + key;
       }
       return rowsOf(DueIndex.group()).stream()
