@@ -14,7 +14,9 @@ final class MoveRule {
   /** Batches make a busy thread's share misleading, so beyond this only its queue counts. */
   private static final double MOST_TRUSTED_LOAD = 0.8;
 
-  private static final double MARGIN_MILLIS = 2;
+  /** Equal nodes differ by up to the 8 ms for which some gather work and others do not. */
+  private static final double MARGIN_MILLIS = 10;
+
   private static final double MARGIN_SHARE = 0.25;
 
   /** In margins. Under 2, so that a move and its reverse cannot both gain. */
@@ -34,7 +36,10 @@ final class MoveRule {
     double here = waitMillis(from, 0);
     double there = waitMillis(to, cost);
     double margin = MARGIN_MILLIS + MARGIN_SHARE * Math.min(here, there);
-    double gain = here - there - margin * (evensCounts ? 1 - EVENING_BONUS : 1);
+    double gain = here - there - margin;
+    // A node with cold code shows no queue until it is overwhelmed.
+    boolean staysEasier = load(to, cost) <= Math.max(MOST_TRUSTED_LOAD, load(from, 0));
+    gain += evensCounts && staysEasier ? EVENING_BONUS * margin : 0;
     return hasRoom(to, cost) ? gain : Math.min(gain, -margin);
   }
 

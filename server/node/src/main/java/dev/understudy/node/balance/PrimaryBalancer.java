@@ -21,20 +21,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * Asks the managers to give some of this node's primaries to a peer, once the waiting that calls
  * would have been spared there has added up to the price of a move. So a gross difference acts
- * within some ticks, a slight one after seconds, and none never.
+ * within a few hundred ms, a slight one after seconds, and none never.
  *
  * <p>It runs only with the setting {@code balance_by_wait}; see {@link
  * dev.understudy.node.NodeOptions}.
  */
 public final class PrimaryBalancer {
   /** So many milliseconds for each call, times the milliseconds for which that has lasted. */
-  private static final double PRICE = 5000;
+  private static final double PRICE = 20_000;
 
   /** The cost that is moved at a time, about a tenth of what a node leads. */
   private static final double STEP_COST = 0.06;
 
   /** Its peers may all give to a node that has just returned, before it has shown any room. */
-  private static final int STEPS_TO_EVEN = 4;
+  private static final int STEPS_TO_EVEN = 2;
 
   private static final double SMOOTHING_NANOS = 100e6;
   private static final long RECOUNT_NANOS = 250_000_000L;
