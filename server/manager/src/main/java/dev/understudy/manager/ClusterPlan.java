@@ -1,18 +1,34 @@
 package dev.understudy.manager;
 
 import dev.understudy.manager.placement.Layout;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.PartitionRanges;
+import dev.understudy.protocol.wire.Codec;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.protocol.wire.Records;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a cluster is created with. It never changes.
  *
  * @param expectedNodes the partitions are laid out once this many nodes (loops) have registered
  * @param minCopies 1 lets a partition go on with one copy when no other node is alive; 2 does not
+ * @param streams how many streams share out the partitions, or 0 for a log to each. With about 16
+ *     for each loop, a node's work no longer follows its partitions. It is off because streams
+ *     cannot yet be divided, archived or followed by a standby; turn it on only to measure and
+ *     test. See the journal's streams.md.
  */
 public record ClusterPlan(
-    int partitions, int replicas, int expectedNodes, int minCopies, int copysetsPerNode) {
+    int partitions,
+    int replicas,
+    int expectedNodes,
+    int minCopies,
+    int copysetsPerNode,
+    int streams) {
   public static final int MAX_PARTITIONS = 10_000_000;
   public static final int MAX_REPLICAS = 5;
 
@@ -22,19 +38,78 @@ public record ClusterPlan(
     require("the number of nodes", expectedNodes, 1, 1_000_000);
     require("min_copies", minCopies, 1, Math.min(2, replicas));
     require("copysets per node", copysetsPerNode, 0, 1000);
+    require("streams", streams, 0, partitions);
+  }
+
+  /** What every plan's encoding begins with. */
+  public record WithoutStreams(
+      int partitions, int replicas, int expectedNodes, int minCopies, int copysetsPerNode) {
+    private static final Codec<WithoutStreams> CODEC = Records.codec(WithoutStreams.class);
+
+    public ClusterPlan with(int streams) {
+      try {
+        return new ClusterPlan(
+            partitions, replicas, expectedNodes, minCopies, copysetsPerNode, streams);
+      } catch (IllegalArgumentException invalid) {
+        throw new MalformedException("invalid plan: " + invalid.getMessage());
+      }
+    }
   }
 
   public ClusterPlan(int partitions, int replicas, int expectedNodes) {
-    this(partitions, replicas, expectedNodes, 1, Layout.DEFAULT_COPYSETS);
+    this(partitions, replicas, expectedNodes, 1, Layout.DEFAULT_COPYSETS, 0);
+  }
+
+  /** How many configurations there are: one for each stream, or else for each partition. */
+  public int configs() {
+    return streams == 0 ? partitions : streams;
+  }
+
+  /** The number of the first configuration. The others follow it. */
+  public int firstNumber() {
+    return streams == 0 ? 0 : partitions;
+  }
+
+  /** Those of all configurations, ascending. */
+  public IntStream numbers() {
+    return IntStream.range(firstNumber(), firstNumber() + configs());
+  }
+
+  /** That of the configuration which governs the partition. */
+  public int numberOf(int partition) {
+    return firstNumber() + (int) (((partition + 1L) * configs() - 1) / partitions);
+  }
+
+  /** Null if the number is a partition's own. */
+  public Config.@Nullable OfStream newStream(int number, long born) {
+    if (streams == 0) {
+      return null;
+    }
+    int first = firstPartitionOf(number);
+    int count = firstPartitionOf(number + 1) - first;
+    return new Config.OfStream(PartitionRanges.range(first, count), born);
+  }
+
+  private int firstPartitionOf(int number) {
+    return (int) ((long) (number - firstNumber()) * partitions / streams);
+  }
+
+  public WithoutStreams withoutStreams() {
+    return new WithoutStreams(partitions, replicas, expectedNodes, minCopies, copysetsPerNode);
   }
 
   public byte[] encode() {
-    return Records.codec(ClusterPlan.class).toBytes(this);
+    Encoder out = new Encoder(32);
+    WithoutStreams.CODEC.encode(withoutStreams(), out);
+    return (streams == 0 ? out : out.putVar(streams)).toBytes();
   }
 
   public static Optional<ClusterPlan> decode(byte[] bytes) {
     try {
-      return Optional.of(Records.codec(ClusterPlan.class).fromBytes(bytes));
+      Decoder in = new Decoder(bytes);
+      ClusterPlan plan =
+          WithoutStreams.CODEC.decode(in).with(in.remaining() == 0 ? 0 : in.getVarInt());
+      return in.remaining() == 0 ? Optional.of(plan) : Optional.empty();
     } catch (MalformedException bad) {
       return Optional.empty();
     }

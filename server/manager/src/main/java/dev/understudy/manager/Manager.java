@@ -143,7 +143,7 @@ public final class Manager {
    */
   public void warmUp() {
     if (state.isLaidOut()) {
-      int times = 1 + REHEARSALS_PER_SIZE * state.plan().partitions() / FailoverWarmUp.PARTITIONS;
+      int times = 1 + REHEARSALS_PER_SIZE * state.plan().configs() / FailoverWarmUp.PARTITIONS;
       rehearse(Math.min(MAX_REHEARSALS, times), state.enabledSchema());
     } else {
       env.schedule(FOUNDING_PERIOD_NANOS, this::warmUp);
@@ -190,9 +190,15 @@ public final class Manager {
     return state.level();
   }
 
-  /** A partition's configuration as applied here; null until the cluster is laid out. */
-  public @Nullable Config config(int partition) {
-    return state.hasPartition(partition) ? state.config(partition) : null;
+  /**
+   * The configuration, as applied here, of the stream with that number, or of that partition, which
+   * may be its stream's. Null until the cluster is laid out.
+   */
+  public @Nullable Config config(int number) {
+    if (state.hasPartition(number)) {
+      return state.configOf(number);
+    }
+    return state.hasConfig(number) ? state.config(number) : null;
   }
 
   /** The cluster as this manager sees it. Only the leader knows what serves. */
@@ -410,7 +416,7 @@ public final class Manager {
     @Override
     public void onConfig(Config config, @Nullable Config before) {
       observer.onConfigured(config);
-      routes.onChanged(config.partition());
+      routes.onChanged(config);
       if (LogKeepers.maySoonBeNeeded(config, state)) {
         startLogKeeper.run();
       }

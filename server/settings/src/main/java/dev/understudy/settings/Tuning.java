@@ -99,6 +99,7 @@ public final class Tuning {
         replicas,
         expectedNodes,
         settings.count("min_copies", usual.minCopies()),
-        settings.count("copysets", usual.copysetsPerNode()));
+        settings.count("copysets", usual.copysetsPerNode()),
+        Math.min(partitions, settings.count("streams", usual.streams())));
   }
 }

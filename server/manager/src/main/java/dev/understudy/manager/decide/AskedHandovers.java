@@ -64,7 +64,7 @@ final class AskedHandovers {
   }
 
   private boolean isFree(int partition, Member asking, Round round) {
-    if (!facts.state.hasPartition(partition) || round.drafts.containsKey(partition)) {
+    if (!facts.state.hasConfig(partition) || round.drafts.containsKey(partition)) {
       return false;
     }
     Config config = facts.state.config(partition);

@@ -441,7 +441,8 @@ final class Draft {
         released,
         successor,
         solo,
-        forced ? Outcomes.THIS_VERSION : base.forcedAt());
+        forced ? Outcomes.THIS_VERSION : base.forcedAt(),
+        base.stream());
   }
 
   /** The configuration to commit, once it is known to follow from the last by the rules. */

@@ -29,7 +29,7 @@ final class LeftoverCopies {
   void onQuestion(NodeView asker, NodeLink link, ReportMessage.Leftovers question) {
     long sinceNanos = facts.agenda.now();
     List<Integer> partitions =
-        question.partitions().stream().filter(facts.state::hasPartition).toList();
+        question.partitions().stream().filter(facts.state::hasConfig).toList();
     for (int partition : partitions) {
       facts.state.config(partition).members().forEach(each -> facts.fleet.probe(facts.view(each)));
     }

@@ -77,7 +77,7 @@ final class Loads {
   }
 
   private void blend(PartitionLoad load, double weight, long now) {
-    if (load.requestsPerSecond() >= LEAST_REQUESTS && facts.state.hasPartition(load.partition())) {
+    if (load.requestsPerSecond() >= LEAST_REQUESTS && facts.state.hasConfig(load.partition())) {
       facts
           .state
           .placement()

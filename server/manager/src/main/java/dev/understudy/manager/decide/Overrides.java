@@ -20,7 +20,7 @@ final class Overrides {
 
   static void adopt(Config held, Round round, ClusterState state, Fleet fleet, Agenda agenda) {
     int partition = held.partition();
-    if (!state.hasPartition(partition) || held.version() <= round.draft(partition).base.version()) {
+    if (!state.hasConfig(partition) || held.version() <= round.draft(partition).base.version()) {
       return;
     }
     if (held.members().isEmpty() || held.nodes().stream().anyMatch(n -> fleet.find(n) == null)) {

@@ -360,7 +360,8 @@ public final class Planner {
   private boolean layOutIfDue(Round round) {
     if (state.isLaidOut()
         || !round.batch.removedNodes.isEmpty()
-        || fleet.views().size() < state.plan().expectedNodes()) {
+        || fleet.views().size() < state.plan().expectedNodes()
+        || awaitsLevelOfStreams()) {
       return false;
     }
     if (!state.isLayingOut() && round.batch.level == 0) {
@@ -370,6 +371,11 @@ public final class Planner {
     round.batch.layout = state.nextLayoutStep();
     round.afterCommit.add(this::onLayoutStep);
     return true;
+  }
+
+  private boolean awaitsLevelOfStreams() {
+    return state.plan().streams() > 0
+        && Math.max(state.level(), firstLevel.getAsInt()) < Levels.THIRD;
   }
 
   private void onLayoutStep() {

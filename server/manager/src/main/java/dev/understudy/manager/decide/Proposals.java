@@ -21,7 +21,7 @@ final class Proposals {
 
   /** Whether the proposal is from the partition's primary, at the committed version. */
   boolean isCurrent(Member proposer, Proposal proposal) {
-    if (!facts.state.hasPartition(proposal.partition())) {
+    if (!facts.state.hasConfig(proposal.partition())) {
       return false;
     }
     Config config = facts.state.config(proposal.partition());

@@ -250,7 +250,7 @@ final class Registrar {
    */
   private List<Integer> unknownCopies(NodeLink link, ReportMessage.Register form) {
     return form.held().stream()
-        .filter(state::hasPartition)
+        .filter(state::hasConfig)
         .filter(each -> !state.config(each).nodes().contains(link.life().node()))
         .filter(each -> !facts.isWhole(state.config(each)))
         .toList();
@@ -317,7 +317,7 @@ final class Registrar {
       agenda.note(Event.Kind.NODE_RESTARTED, node, view.name() + how);
       List<Integer> witnessed =
           form.showingTheirEnds().stream()
-              .filter(each -> state.level() >= Levels.SECOND && state.hasPartition(each))
+              .filter(each -> state.level() >= Levels.SECOND && state.hasConfig(each))
               .filter(each -> round.draft(each).isWitness(now.life()))
               .toList();
       onDamage(view, form.damaged(), round);
@@ -333,7 +333,7 @@ final class Registrar {
   void onDamage(NodeView view, List<Integer> partitions, Round round) {
     int lost = 0;
     for (int partition : partitions) {
-      if (state.hasPartition(partition) && round.draft(partition).names(view.node())) {
+      if (state.hasConfig(partition) && round.draft(partition).names(view.node())) {
         holds.beforeLoss(partition, view.node(), round).lose(view.node());
         lost++;
       }

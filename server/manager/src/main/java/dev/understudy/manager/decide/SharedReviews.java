@@ -123,7 +123,8 @@ final class SharedReviews {
 
   private boolean isPlain(Config base) {
     int partition = base.partition();
-    return isQuiet(base)
+    return base.stream() == null
+        && isQuiet(base)
         && base.formers().isEmpty()
         && !base.isRecovering()
         && !state.hasNotes(partition)

@@ -31,7 +31,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -91,7 +90,7 @@ final class NodeCensus {
       role = role.orIfLater(remembered.role());
       schema.offer(remembered.enabledSchema(), remembered.schemaVersion());
       roster.add(remembered.charter(), true);
-      consider(IntStream.range(0, plan.partitions()).mapToObj(remembered::config).toList());
+      consider(remembered.placedConfigs());
     }
   }
 
@@ -237,7 +236,7 @@ final class NodeCensus {
    */
   private List<Member> displacedIn(Config config) {
     int partition = config.partition();
-    return remembered.hasPartition(partition)
+    return remembered.hasConfig(partition)
             && remembered.config(partition).version() == config.version()
         ? remembered.notes(partition).displaced()
         : List.of();
@@ -247,7 +246,7 @@ final class NodeCensus {
   boolean leavesAvoidableDoubt() {
     RebuiltState rebuilt = rebuilt(epoch);
     List<Integer> images = rolledBack();
-    return highest.size() < Objects.requireNonNull(plan).partitions()
+    return highest.size() < Objects.requireNonNull(plan).configs()
         || highest.values().stream()
             .filter(config -> !rebuilt.isLatest(config, displacedIn(config)))
             .flatMap(
@@ -297,7 +296,10 @@ final class NodeCensus {
   long partitionsInDoubt() {
     RebuiltState rebuilt = rebuilt(epoch);
     return Objects.requireNonNull(plan).partitions()
-        - highest.values().stream().filter(each -> rebuilt.goesOn(each, displacedIn(each))).count();
+        - highest.values().stream()
+            .filter(each -> rebuilt.goesOn(each, displacedIn(each)))
+            .mapToLong(ClusterState::partitionsIn)
+            .sum();
   }
 
   private RebuiltState rebuilt(long newEpoch) {
@@ -353,7 +355,7 @@ final class NodeCensus {
             .doubts()
             .gapsAround(inventories().stream().map(each -> each.knownVersion()).toList());
     RebuiltState rebuilt = rebuilt(newEpoch);
-    for (int partition = 0; partition < Objects.requireNonNull(plan).partitions(); partition++) {
+    for (int partition : Objects.requireNonNull(plan).numbers().toArray()) {
       Config last = highest.get(partition);
       if (last == null) {
         batch.configs.add(rebuilt.unknown(partition, holders(partition, everyone)));

@@ -32,7 +32,7 @@ public final class SelfReportedHealth {
     remember(view, report);
     fleet.witness(new Mark(view.life(), report.markPosition()));
     for (CopyProgress copy : report.copies()) {
-      if (copy.stuck() && fleet.state.hasPartition(copy.partition())) {
+      if (copy.stuck() && fleet.state.hasConfig(copy.partition())) {
         agenda.review(copy.partition());
       }
     }
@@ -114,7 +114,7 @@ public final class SelfReportedHealth {
   }
 
   private boolean isLeftover(NodeView view, int partition) {
-    return fleet.state.hasPartition(partition) && !fleet.state.config(partition).names(view.node());
+    return fleet.state.hasConfig(partition) && !fleet.state.config(partition).names(view.node());
   }
 
   /** Reports that were sent apart can arrive together, which would make any rate of them. */

@@ -29,6 +29,7 @@ final class Holdings {
   private final CrowdedCopysets sharingZones = new CrowdedCopysets(Copyset::zones);
   private final CrowdedCopysets sharingRacks = new CrowdedCopysets(Copyset::racks);
 
+  private final int first;
   private final Map<Integer, Double> loads = new HashMap<>();
   private final @Nullable Copyset[] copysetOf;
   private final int[] primaryOf;
@@ -38,12 +39,13 @@ final class Holdings {
   /** A copyset's partitions mostly move one after another, and to the same place. */
   private @Nullable Copyset lastJoined;
 
-  Holdings(int partitions, int replicas) {
+  Holdings(int first, int partitions, int replicas) {
+    this.first = first;
     this.replicas = replicas;
-    copysetOf = new Copyset[partitions];
-    primaryOf = new int[partitions];
-    next = new int[partitions];
-    previous = new int[partitions];
+    copysetOf = new Copyset[first + partitions];
+    primaryOf = new int[copysetOf.length];
+    next = new int[copysetOf.length];
+    previous = new int[copysetOf.length];
     Arrays.fill(primaryOf, NodeIds.NONE);
   }
 
@@ -110,7 +112,9 @@ final class Holdings {
   }
 
   boolean isHeldBy(int partition, Holder node) {
-    return partition >= 0 && partition < partitions() && copyset(partition).holders.contains(node);
+    return partition >= first
+        && partition < copysetOf.length
+        && copyset(partition).holders.contains(node);
   }
 
   void setHolders(int partition, List<Integer> ids) {
@@ -147,7 +151,7 @@ final class Holdings {
   }
 
   int partitions() {
-    return copysetOf.length;
+    return copysetOf.length - first;
   }
 
   /** The copysets that share a zone or a rack although enough are up to span more. */

@@ -45,7 +45,12 @@ public final class Placement {
   private final Set<Integer> started = new LinkedHashSet<>();
 
   public Placement(int partitions, int replicas, int copysetsPerNode) {
-    holdings = new Holdings(partitions, replicas);
+    this(0, partitions, replicas, copysetsPerNode);
+  }
+
+  /** For numbers from {@code first} on. Placement takes a stream as one partition. */
+  public Placement(int first, int partitions, int replicas, int copysetsPerNode) {
+    holdings = new Holdings(first, partitions, replicas);
     choice = new HolderChoice(holdings, copysetsPerNode);
     loadMoves = new LoadMoves(holdings, choice);
   }

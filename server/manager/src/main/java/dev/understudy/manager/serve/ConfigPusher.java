@@ -167,7 +167,7 @@ public final class ConfigPusher implements Planner.Replies {
   private List<Config> configsAfter(long version, @Nullable PartitionList partitions) {
     List<Config> configs = new ArrayList<>();
     for (int partition : partitions == null ? new int[0] : partitions.toArray()) {
-      if (state.hasPartition(partition) && state.config(partition).version() > version) {
+      if (state.hasConfig(partition) && state.config(partition).version() > version) {
         configs.add(state.config(partition));
       }
     }

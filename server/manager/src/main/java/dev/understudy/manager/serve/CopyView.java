@@ -34,7 +34,7 @@ final class CopyView {
     for (NodeEntry entry : state.entries()) {
       int node = entry.record().node();
       for (CopyProgress progress : copiesOf(node)) {
-        if (state.hasPartition(progress.partition()) && entry.record().health().isAlive()) {
+        if (state.hasConfig(progress.partition()) && entry.record().health().isAlive()) {
           Config config = state.config(progress.partition());
           if (config.member(node) == null && config.nodes().contains(node)) {
             copies.add(new CopySlots.Copy(config.partition(), sourceFor(node, config), node));

@@ -37,7 +37,7 @@ final class ForgottenHistories {
   void onReport(ReportMessage.Report report) {
     List<Integer> due =
         report.diverged().stream()
-            .filter(state::hasPartition)
+            .filter(state::hasConfig)
             .filter(each -> !state.config(each).evidence().gaps().isEmpty())
             .filter(
                 each ->

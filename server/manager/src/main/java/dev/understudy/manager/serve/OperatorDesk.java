@@ -109,6 +109,11 @@ public final class OperatorDesk {
     } else if (request instanceof OperatorMessage.RemoveManager remove) {
       boolean gone = raft.seats().stream().noneMatch(seat -> seat.id() == remove.id());
       reply.accept(seating(raft.remove(remove.id()), gone, remove.id(), "removed"));
+    } else if (state.hasPlan()
+        && state.plan().streams() > 0
+        && (request instanceof OperatorMessage.Recover
+            || request instanceof OperatorMessage.RecoverAll)) {
+      reply.accept(new Refused("`recover` does not work with the setting streams yet"));
     } else if (request instanceof OperatorMessage.Recover recover
         && exists(recover.partition(), reply)) {
       recoveries.recover(recover, reply);
@@ -186,7 +191,7 @@ public final class OperatorDesk {
 
   private void describe(int partition, Consumer<Reply> reply) {
     if (exists(partition, reply)) {
-      reply.accept(view.partition(state.config(partition)));
+      reply.accept(view.partition(partition, state.configOf(partition)));
     }
   }
 
@@ -281,7 +286,7 @@ public final class OperatorDesk {
   }
 
   private Progress drained(List<NodeView> nodes, String outcome) {
-    long left = nodes.stream().mapToLong(node -> node.entry().partitionCount()).sum();
+    long left = nodes.stream().mapToLong(node -> node.entry().heldPartitions()).sum();
     String name = NodeIds.processName(nodes.get(0).node());
     long up =
         machinesBesides(

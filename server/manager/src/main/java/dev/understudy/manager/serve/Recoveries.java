@@ -125,7 +125,7 @@ final class Recoveries {
 
   private Reply outcomeUnderAnEarlierLeader(long accepted) {
     IntPredicate isRecovered =
-        each -> state.hasPartition(each) && state.config(each).forcedAt() > accepted;
+        each -> state.hasConfig(each) && state.config(each).forcedAt() > accepted;
     int recovered =
         accepted < 0 || !state.isLaidOut()
             ? 0

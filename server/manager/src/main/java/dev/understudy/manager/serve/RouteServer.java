@@ -6,6 +6,7 @@ import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.routes.RouteMessage;
 import dev.understudy.protocol.routes.RoutePage;
 import dev.understudy.protocol.wire.Channel;
@@ -57,8 +58,15 @@ public final class RouteServer {
         Asker::new);
   }
 
-  public void onChanged(int partition) {
-    pages.remove(RoutePage.pageOf(partition));
+  public void onChanged(Config config) {
+    if (!pages.isEmpty()) {
+      for (PartitionRanges.Run run : config.partitions().runs()) {
+        int last = RoutePage.pageOf(run.first() + run.count() - 1);
+        for (int page = RoutePage.pageOf(run.first()); page <= last; page++) {
+          pages.remove(page);
+        }
+      }
+    }
   }
 
   private final class Asker implements Channel.Handler<RouteMessage> {
@@ -107,7 +115,7 @@ public final class RouteServer {
     return RoutePage.encode(
         page,
         state.plan().partitions(),
-        partition -> state.config(partition).route(),
+        partition -> state.configOf(partition).route(),
         node -> state.entry(node).record().address());
   }
 
@@ -115,7 +123,7 @@ public final class RouteServer {
     if (!state.hasPartition(partition)) {
       return new CallMessage.Located(partition, null, List.of());
     }
-    Config config = state.config(partition);
+    Config config = state.configOf(partition);
     return new CallMessage.Located(partition, config.route(), state.addresses(List.of(config)));
   }
 }

@@ -45,6 +45,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -98,7 +99,7 @@ public final class StatusView {
         .filter(this::hasFullLogKeeper)
         .forEach(config -> inDoubt.add(config.primary().node()));
     int replicas = state.hasPlan() ? state.plan().replicas() : 0;
-    int alone = replicas == 1 ? 0 : (int) unsettled.stream().filter(Config::savesOneCopy).count();
+    int alone = replicas == 1 ? 0 : count(unsettled.stream().filter(Config::savesOneCopy));
     CopySlots slots = planner == null ? null : planner.slots();
     CopyView progress = new CopyView(state, this::reportOf);
     List<CopyStatus> copies = slots == null ? List.of() : progress.running(slots);
@@ -112,7 +113,7 @@ public final class StatusView {
         replicas,
         state.entries().stream().mapToInt(entry -> serving(entry, inDoubt)).sum() - restoring,
         state.underReplicated(),
-        unavailable.size() + impasses(),
+        count(unavailable.stream()) + impasses(),
         alone,
         restoring,
         state.hasPlan() ? state.plan().minCopies() : 0,
@@ -132,17 +133,15 @@ public final class StatusView {
         raft.seats().stream().map(this::manager).toList(),
         racks(),
         nodes.stream().filter(node -> !node.state().equals("up")).limit(SAMPLE).toList(),
-        unavailable.stream().limit(SAMPLE).map(this::partition).toList(),
-        unsettled.stream()
-            .filter(config -> config.lastingMembers() < replicas)
-            .sorted(Comparator.comparingInt(config -> config.members().size()))
-            .limit(SAMPLE)
-            .map(this::partition)
-            .toList(),
+        sample(unavailable.stream()),
+        sample(
+            unsettled.stream()
+                .filter(config -> config.lastingMembers() < replicas)
+                .sorted(Comparator.comparingInt(config -> config.members().size()))),
         copies.stream().limit(SAMPLE).toList(),
         hotPartitions(),
         machinesOf(waits.stream()).limit(OperatorMessage.MAX_PAGE).toList(),
-        warnings(waits, lackingMachine.size(), unsettled),
+        warnings(unavailable, waits, count(lackingMachine.stream()), unsettled),
         state.level(),
         laterCalls(),
         disks.total(),
@@ -151,6 +150,18 @@ public final class StatusView {
         liveReports()
             .map(ReportMessage.Report::commitWaits)
             .reduce(CommitWaits.NONE, CommitWaits::plus));
+  }
+
+  /** How many partitions they govern. */
+  static int count(Stream<Config> configs) {
+    return configs.mapToInt(ClusterState::partitionsIn).sum();
+  }
+
+  private List<PartitionStatus> sample(Stream<Config> configs) {
+    return configs
+        .flatMap(config -> config.partitions().stream().mapToObj(each -> partition(each, config)))
+        .limit(SAMPLE)
+        .toList();
   }
 
   private Standby standby() {
@@ -288,7 +299,7 @@ public final class StatusView {
     List<String> warnings = new ArrayList<>();
     BiConsumer<Predicate<Config>, String> count =
         (test, text) -> {
-          long partitions = unsettled.stream().filter(test).count();
+          int partitions = count(unsettled.stream().filter(test));
           if (partitions > 0) {
             warnings.add(partitions + " partitions " + text);
           }
@@ -331,12 +342,12 @@ public final class StatusView {
             .toList());
   }
 
-  PartitionStatus partition(Config config) {
+  PartitionStatus partition(int partition, Config config) {
     int primary = config.primary().node();
     return new PartitionStatus(
-        config.partition(),
+        partition,
         config.version(),
-        takesWrites(config) && !isClosed(config),
+        takesWrites(config) && !isClosed(partition, config),
         primary,
         config.members().stream()
             .map(Member::node)
@@ -348,7 +359,7 @@ public final class StatusView {
             .orElse(NodeIds.NONE),
         config.learners().stream().map(Config.Learner::node).toList(),
         config.formers().stream().map(Member::node).toList(),
-        note(config));
+        note(partition, config));
   }
 
   /** Whether the appointed life is a live member. */
@@ -360,7 +371,7 @@ public final class StatusView {
         && entry.record().health().isAlive();
   }
 
-  private String note(Config config) {
+  private String note(int partition, Config config) {
     int missing = state.plan().replicas() - config.lastingMembers();
     StoppedReplica impasse = impasseOf(config);
     if (raft.isUnableToCommit() && !isServing(config)) {
@@ -369,7 +380,7 @@ public final class StatusView {
       return waitOf(config).describe();
     } else if (impasse != null) {
       return Resumptions.warning(config.primary().node(), impasse);
-    } else if (isClosed(config)) {
+    } else if (isClosed(partition, config)) {
       return standby().equals(Standby.NONE)
           ? "a restore has closed it"
           : "another cluster serves it";
@@ -415,9 +426,9 @@ public final class StatusView {
     return isServing(config) && !lacksSecondMachine(config) && !hasFullLogKeeper(config);
   }
 
-  private boolean isClosed(Config config) {
+  private boolean isClosed(int partition, Config config) {
     ReportMessage.Report report = reportOf(config.primary().node());
-    return report != null && Collections.binarySearch(report.restoring(), config.partition()) >= 0;
+    return report != null && Collections.binarySearch(report.restoring(), partition) >= 0;
   }
 
   private int restoring() {
@@ -428,8 +439,8 @@ public final class StatusView {
             .flatMap(report -> report.restoring().stream())
             .distinct()
             .filter(state::hasPartition)
-            .map(state::config)
-            .filter(config -> takesWrites(config) && isClosed(config))
+            .filter(
+                each -> takesWrites(state.configOf(each)) && isClosed(each, state.configOf(each)))
             .count();
   }
 
@@ -443,13 +454,12 @@ public final class StatusView {
     if (report.syncedVersion() >= entry.lastAppointment()
         && report.notServing().isEmpty()
         && !inDoubt.contains(node)) {
-      return entry.primaries();
+      return entry.ledPartitions();
     }
-    return (int)
+    return count(
         Arrays.stream(entry.partitions())
             .mapToObj(state::config)
-            .filter(config -> config.primary().node() == node && takesWrites(config))
-            .count();
+            .filter(config -> config.primary().node() == node && takesWrites(config)));
   }
 
   private NodeStatus node(NodeEntry entry) {
@@ -464,8 +474,8 @@ public final class StatusView {
         record.rack().number(),
         record.address(),
         up && record.draining() ? drained : record.health().name().toLowerCase(Locale.ROOT),
-        entry.partitionCount(),
-        entry.primaries(),
+        entry.heldPartitions(),
+        entry.ledPartitions(),
         view == null || !record.health().isAlive() ? 0 : view.requestsPerSecond(),
         report == null ? 0 : report.syncNanos() / 1000,
         report == null ? null : DiskView.statusOf(report.disk()));
@@ -489,8 +499,8 @@ public final class StatusView {
               rack.number(),
               sum.nodes() + 1,
               sum.nodesUp() + (entry.record().health().isAlive() ? 1 : 0),
-              sum.replicas() + entry.partitionCount(),
-              sum.primaries() + entry.primaries()));
+              sum.replicas() + entry.heldPartitions(),
+              sum.primaries() + entry.ledPartitions()));
     }
     return racks.values().stream().limit(OperatorMessage.MAX_PAGE).toList();
   }
@@ -516,7 +526,10 @@ public final class StatusView {
   }
 
   private List<String> warnings(
-      List<PartitionWait> waits, int lackingMachine, List<Config> unsettled) {
+      List<Config> unavailable,
+      List<PartitionWait> waits,
+      int lackingMachine,
+      List<Config> unsettled) {
     List<String> warnings = new ArrayList<>();
     if (!state.hasPlan()) {
       warnings.add("no manager has been told to create the cluster");
@@ -526,6 +539,9 @@ public final class StatusView {
               + " of "
               + state.plan().expectedNodes()
               + " nodes have registered");
+      if (state.plan().streams() > 0) {
+        warnings.add("the setting streams needs a build with feature level 3 on every machine");
+      }
       if (raft.epoch() == 0 && state.entries().size() < state.plan().expectedNodes()) {
         warnings.add(
             "this cluster is new; if the nodes hold one whose managers lost their disks, run `understudy rebuild-managers`");
@@ -540,7 +556,12 @@ public final class StatusView {
         PartitionWait all =
             new PartitionWait(
                 cause, alike.stream().flatMap(wait -> wait.absent().stream()).toList());
-        warnings.add(alike.size() + " partitions are unavailable: " + all.describe());
+        int partitions =
+            count(
+                IntStream.range(0, waits.size())
+                    .filter(i -> waits.get(i).cause() == cause)
+                    .mapToObj(unavailable::get));
+        warnings.add(partitions + " partitions are unavailable: " + all.describe());
       }
     }
     List<Integer> unheard =
@@ -643,12 +664,12 @@ public final class StatusView {
 
   /** Partitions that have a primary, but refuse every call until an operator resumes them. */
   private int impasses() {
-    return (int)
+    return count(
         state.entries().stream()
             .map(entry -> reportOf(entry.record().node()))
             .filter(Objects::nonNull)
             .flatMap(report -> report.stopped().stream())
-            .filter(StoppedReplica::blocksPartition)
-            .count();
+            .filter(each -> each.blocksPartition() && state.hasConfig(each.partition()))
+            .map(each -> state.config(each.partition())));
   }
 }

@@ -47,12 +47,14 @@ public final class ClusterState {
   private final Doubts doubts = new Doubts();
   private final ArrayDeque<Event> history = new ArrayDeque<>();
 
-  Config[] configs = {};
+  /** By number. With streams, the places of the partitions stay empty. */
+  private Config[] configs = {};
+
   private @Nullable ClusterPlan plan;
   private @Nullable Placement placement;
   private @Nullable FirstLayout layout;
   private @Nullable Change lastChange;
-  int placed;
+  private int placed;
   private byte[] enabledSchema = {};
   private long version;
   private long schemaVersion;
@@ -102,8 +104,8 @@ public final class ClusterState {
   public void restore(Outcomes batch) {
     if (batch.plan != null) {
       plan = batch.plan;
-      configs = new Config[plan.partitions()];
-      shortfalls.setPartitions(plan.partitions());
+      configs = new Config[plan.firstNumber() + plan.configs()];
+      shortfalls.setPartitions(configs.length);
     }
     level = Math.max(level, batch.level);
     schemas.addAll(batch.newSchemas);
@@ -275,8 +277,8 @@ public final class ClusterState {
     if (placement == null) {
       buildPlacement();
     }
-    for (int partition = placed; partition < placed + step.partitions(); partition++) {
-      putConfig(layout().config(partition, version));
+    for (int i = placed; i < placed + step.partitions(); i++) {
+      putConfig(layout().config(plan().firstNumber() + i, version));
     }
     placed += step.partitions();
     if (isLaidOut()) {
@@ -285,13 +287,24 @@ public final class ClusterState {
   }
 
   private void buildPlacement() {
-    placement = new Placement(configs.length, plan().replicas(), plan().copysetsPerNode());
+    placement =
+        new Placement(
+            plan().firstNumber(), plan().configs(), plan().replicas(), plan().copysetsPerNode());
     for (NodeEntry entry : nodesInOrder.values()) {
       placement.setNode(entry.record.node(), entry.record.rack(), entry.record.use());
     }
-    for (int partition = 0; partition < placed; partition++) {
-      place(configs[partition], notes(partition));
-    }
+    placedConfigs().forEach(config -> place(config, notes(config.partition())));
+  }
+
+  /** A copy, in order of number. */
+  public List<Config> placedConfigs() {
+    int first = plan == null ? 0 : plan.firstNumber();
+    return Arrays.asList(Arrays.copyOfRange(configs, first, first + placed));
+  }
+
+  /** How many partitions a configuration governs. */
+  public static int partitionsIn(Config config) {
+    return config.stream() == null ? 1 : config.partitions().size();
   }
 
   private Config stamped(Config draft) {
@@ -313,7 +326,8 @@ public final class ClusterState {
         draft.released(),
         draft.successor(),
         draft.solo(),
-        draft.forcedAt() == Outcomes.THIS_VERSION ? version : draft.forcedAt());
+        draft.forcedAt() == Outcomes.THIS_VERSION ? version : draft.forcedAt(),
+        draft.stream());
   }
 
   private void putConfig(Config config) {
@@ -326,6 +340,7 @@ public final class ClusterState {
       NodeEntry entry = entry(change.nodes()[i]);
       entry.lastChange = version;
       entry.changes++;
+      entry.heldPartitions += change.named[i] * partitionsIn(config);
       entry.lesserRoles += change.lesser[i];
       if (change.named[i] > 0) {
         entry.add(partition);
@@ -335,10 +350,12 @@ public final class ClusterState {
     }
     if (before != null && before.primary().node() != NodeIds.NONE) {
       entry(before.primary().node()).primaries--;
+      entry(before.primary().node()).ledPartitions -= partitionsIn(before);
     }
     if (config.primary().node() != NodeIds.NONE) {
       NodeEntry primary = entry(config.primary().node());
       primary.primaries++;
+      primary.ledPartitions += partitionsIn(config);
       primary.lastAppointment = Math.max(primary.lastAppointment, config.term());
     }
     shortfalls.classify(config);
@@ -397,23 +414,33 @@ public final class ClusterState {
 
   /** Whether every partition has a configuration. It is false halfway through a snapshot. */
   public boolean isLaidOut() {
-    return placed > 0 && placed == configs.length;
+    return placed > 0 && placed == plan().configs();
   }
 
   public boolean isLayingOut() {
-    return placed > 0 && placed < configs.length;
+    return placed > 0 && placed < plan().configs();
+  }
+
+  /** Whether that is the number of a stream, or of a partition that is in none. */
+  public boolean hasConfig(int number) {
+    return isLaidOut() && number >= plan().firstNumber() && number < configs.length;
   }
 
   public boolean hasPartition(int partition) {
-    return isLaidOut() && partition >= 0 && partition < configs.length;
+    return isLaidOut() && partition >= 0 && partition < plan().partitions();
+  }
+
+  /** The partition's own configuration, or its stream's. */
+  public Config configOf(int partition) {
+    return configs[plan().numberOf(partition)];
   }
 
   public Placement placement() {
     return Objects.requireNonNull(placement);
   }
 
-  public Config config(int partition) {
-    return configs[partition];
+  public Config config(int number) {
+    return configs[number];
   }
 
   public boolean hasNotes(int partition) {

@@ -28,11 +28,11 @@ final class FirstLayout {
         state.entries().stream()
             .map(entry -> new Site(entry.record.node(), entry.record.rack()))
             .toList();
-    layout = Layout.of(sites, plan.partitions(), plan.replicas(), plan.copysetsPerNode());
+    layout = Layout.of(sites, plan.configs(), plan.replicas(), plan.copysetsPerNode());
   }
 
   Outcomes.LayoutStep stepFrom(int first) {
-    int count = Math.min(PARTITIONS_PER_STEP, plan.partitions() - first);
+    int count = Math.min(PARTITIONS_PER_STEP, plan.configs() - first);
     long checksum = 0;
     for (int partition = first; partition < first + count; partition++) {
       checksum = checksum * 1_000_003 + Arrays.hashCode(layout.members(partition));
@@ -40,8 +40,8 @@ final class FirstLayout {
     return new Outcomes.LayoutStep(count, checksum);
   }
 
-  Config config(int partition, long version) {
-    int[] chosen = layout.members(partition);
+  Config config(int number, long version) {
+    int[] chosen = layout.members(number - plan.firstNumber());
     List<Member> members = Arrays.stream(chosen).sorted().mapToObj(this::lifeOf).toList();
     Config.Solo solo =
         plan.replicas() == 1
@@ -50,11 +50,12 @@ final class FirstLayout {
                 ? Config.Solo.FORBIDDEN
                 : Config.Solo.TAKEN;
     return Config.settled(
-        partition,
-        version,
-        lifeOf(chosen[0]),
-        sharedMembers.computeIfAbsent(members, List::copyOf),
-        solo);
+            number,
+            version,
+            lifeOf(chosen[0]),
+            sharedMembers.computeIfAbsent(members, List::copyOf),
+            solo)
+        .withStream(plan.newStream(number, version));
   }
 
   private Member lifeOf(int node) {

@@ -10,6 +10,8 @@ public final class NodeEntry {
   long lastAppointment;
 
   int primaries;
+  int ledPartitions;
+  int heldPartitions;
   int lesserRoles;
   long changes;
   private int[] partitions = {};
@@ -43,8 +45,19 @@ public final class NodeEntry {
     return changes;
   }
 
+  /** A stream counts as one. */
   public int primaries() {
     return primaries;
+  }
+
+  /** A stream counts as its partitions. */
+  public int ledPartitions() {
+    return ledPartitions;
+  }
+
+  /** The same as {@link #partitionCount}, but a stream counts as its partitions. */
+  public int heldPartitions() {
+    return heldPartitions;
   }
 
   /** Whether it is a member with the whole state wherever it is named. */
@@ -56,7 +69,7 @@ public final class NodeEntry {
     return count;
   }
 
-  /** The partitions that name it in any role, ascending. */
+  /** The numbers of the configurations that name it in any role, ascending. */
   public int[] partitions() {
     return Arrays.copyOf(partitions, count);
   }

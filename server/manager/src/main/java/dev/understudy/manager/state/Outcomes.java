@@ -29,6 +29,10 @@ public final class Outcomes {
   public static final long THIS_VERSION = -1;
 
   private static final int FORMAT = 3;
+
+  /** The count of streams, and then format 3. Only a batch whose plan has streams is written so. */
+  private static final int STREAMS_FORMAT = 4;
+
   private static final Codec<Body> BODY = Records.codec(Body.class);
 
   public @Nullable ClusterPlan plan;
@@ -160,7 +164,7 @@ public final class Outcomes {
 
   /** Its notes are those of the formats before 3. */
   record Body(
-      @Nullable ClusterPlan plan,
+      ClusterPlan.@Nullable WithoutStreams plan,
       List<byte[]> newSchemas,
       byte[] enabledSchema,
       List<StoredNode> nodes,
@@ -196,10 +200,15 @@ public final class Outcomes {
   }
 
   public byte[] encode() {
-    Encoder out = new Encoder(256).putByte(FORMAT);
+    Encoder out = new Encoder(256);
+    if (plan != null && plan.streams() > 0) {
+      out.putByte(STREAMS_FORMAT).putVar(plan.streams());
+    } else {
+      out.putByte(FORMAT);
+    }
     BODY.encode(
         new Body(
-            plan,
+            plan == null ? null : plan.withoutStreams(),
             newSchemas,
             enabledSchema,
             nodes.stream().map(StoredNode::of).toList(),
@@ -236,13 +245,20 @@ public final class Outcomes {
     int format = in.getByte();
     if (format == 1) {
       return ReleasedFormats.firstOutcomes(in);
-    } else if (format != 2 && format != FORMAT) {
+    } else if (format < 1 || format > STREAMS_FORMAT) {
       throw new MalformedException(
-          "the managers' log has format " + format + ", and this build reads 1 to " + FORMAT);
+          "the managers' log has format "
+              + format
+              + ", and this build reads 1 to "
+              + STREAMS_FORMAT);
     }
+    int streams = format == STREAMS_FORMAT ? in.getVarInt() : 0;
     Body body = BODY.decode(in);
     Outcomes batch = of(body, ConfigList.CODEC.decode(in));
-    if (format == FORMAT) {
+    if (batch.plan != null) {
+      batch.plan = batch.plan.withoutStreams().with(streams);
+    }
+    if (format >= FORMAT) {
       Rest rest = Rest.from(Arrays.copyOfRange(bytes, bytes.length - in.remaining(), bytes.length));
       batch.notes.addAll(rest.notes());
       batch.doubt = rest.doubt();
@@ -265,7 +281,7 @@ public final class Outcomes {
 
   static Outcomes of(Body body, List<Config> configs) {
     Outcomes batch = new Outcomes();
-    batch.plan = body.plan();
+    batch.plan = body.plan() == null ? null : body.plan().with(0);
     batch.newSchemas.addAll(body.newSchemas());
     batch.enabledSchema = body.enabledSchema();
     body.nodes().forEach(node -> batch.nodes.add(node.inZone(0)));

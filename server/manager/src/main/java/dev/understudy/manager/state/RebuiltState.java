@@ -226,7 +226,7 @@ public final class RebuiltState {
             Doubts.versionAfterLeap(raftTermOf(version), wallMillis),
             version,
             0,
-            plan.partitions(),
+            plan.configs(),
             lastChanges);
   }
 
@@ -261,6 +261,7 @@ public final class RebuiltState {
         false,
         NodeIds.NONE,
         solo,
-        last == null ? 0 : last.forcedAt());
+        last == null ? 0 : last.forcedAt(),
+        last == null ? plan.newStream(partition, version) : last.stream());
   }
 }

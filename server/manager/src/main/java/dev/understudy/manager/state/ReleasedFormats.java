@@ -43,7 +43,7 @@ final class ReleasedFormats {
   private record Note(int partition, List<Integer> heirs, int outgoing) {}
 
   private record Body(
-      @Nullable ClusterPlan plan,
+      ClusterPlan.@Nullable WithoutStreams plan,
       List<byte[]> newSchemas,
       byte[] enabledSchema,
       List<Node> nodes,

@@ -13,6 +13,7 @@ final class Shortfalls {
   private final PartitionSet unsettled = new PartitionSet();
   private final PartitionSet underReplicated = new PartitionSet();
   private long[] shortSinceNanos = {};
+  private int shortPartitions;
 
   Shortfalls(ClusterState state, LongSupplier clock) {
     this.state = state;
@@ -25,7 +26,9 @@ final class Shortfalls {
 
   void classify(Config config) {
     int partition = config.partition();
-    if (underReplicated.set(partition, config.lastingMembers() < state.plan().replicas())) {
+    boolean isShort = config.lastingMembers() < state.plan().replicas();
+    if (underReplicated.set(partition, isShort)) {
+      shortPartitions += (isShort ? 1 : -1) * ClusterState.partitionsIn(config);
       shortSinceNanos[partition] = clock.getAsLong();
     }
     boolean whole =
@@ -62,7 +65,7 @@ final class Shortfalls {
   }
 
   int underReplicated() {
-    return underReplicated.size();
+    return shortPartitions;
   }
 
   /** Since when this manager has known the partition to lack members; now, if it does not. */

@@ -3,7 +3,6 @@ package dev.understudy.manager.state;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Mark;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.TreeMap;
@@ -32,8 +31,7 @@ public final class Snapshot implements Iterator<byte[]> {
     first.rebuildOrders.addAll(state.rebuildOrders());
     chunks.add(() -> first);
     addNodes(state.entriesWithLogKeepers());
-    addConfigs(
-        Arrays.asList(Arrays.copyOf(state.configs, state.placed)), new TreeMap<>(state.notes));
+    addConfigs(state.placedConfigs(), new TreeMap<>(state.notes));
     Outcomes last = new Outcomes();
     last.totals = state.totals();
     chunks.add(() -> last);
@@ -59,7 +57,10 @@ public final class Snapshot implements Iterator<byte[]> {
           () -> {
             Outcomes batch = new Outcomes();
             batch.configs.addAll(configs.subList(from, to));
-            batch.notes.addAll(notes.subMap(from, to).values());
+            batch.notes.addAll(
+                notes
+                    .subMap(configs.get(from).partition(), configs.get(to - 1).partition() + 1)
+                    .values());
             return batch;
           });
     }

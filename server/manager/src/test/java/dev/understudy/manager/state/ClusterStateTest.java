@@ -151,7 +151,7 @@ class ClusterStateTest {
   @Test
   void aLogOfAnotherFormatIsRefused() {
     byte[] bytes = new Outcomes().encode();
-    bytes[0]++;
+    bytes[0] = 5;
     assertThrows(MalformedException.class, () -> Outcomes.decode(bytes));
   }
 }

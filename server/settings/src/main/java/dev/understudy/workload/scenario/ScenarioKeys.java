@@ -168,6 +168,7 @@ final class ScenarioKeys {
           Map.entry("workers", whole(1, 32)),
           Map.entry("min_copies", whole(1, 2)),
           Map.entry("copysets", whole(0, 1000)),
+          Map.entry("streams", whole(0, 1_000_000)),
           Map.entry("id_window", time(MILLISECOND)),
           Map.entry("segment_bytes", size(1, 1L << 30)),
           Map.entry("log_bytes", SIZE),
