@@ -171,7 +171,7 @@ class Faults(Injector):
         self._recover_what_waits()
 
     def lone_node(self):
-        """It must wait before it goes on alone. Once it has, the others return first, and must not serve without it."""
+        """It must wait before it goes on without the other nodes. They return first, and must lose none of its writes."""
         lone = [self.busiest]
         others = [name for name in self.cluster.nodes if name not in lone]
         with self._window("outage"):
