@@ -6,7 +6,6 @@ import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.workload.scenario.Scenario;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.DynamicTest;
@@ -135,8 +134,8 @@ class OpenScenariosTest {
   /** The reports of the seeds that break P4. Any other failure throws what no mark expects. */
   private static Stream<String> longWaits(String name, long firstSeed, int seeds) {
     Scenario scenario = read(name);
-    return LongStream.range(firstSeed, firstSeed + seeds)
-        .mapToObj(seed -> new Simulation(scenario, Subject.inbox(), seed).run())
+    return Seeds.inOrder(
+            firstSeed, seeds, seed -> new Simulation(scenario, Subject.inbox(), seed).run())
         .filter(result -> !result.report().ok())
         .map(OpenScenariosTest::requireLongWait);
   }

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.marks.ExpectedToFail;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
@@ -136,7 +137,8 @@ class OpenSeedsTest {
   }
 
   private static void assertHoldsWithOtherTimingsToo(long drawn) {
-    LongStream.range(drawn, drawn + 10).forEach(seed -> assertHolds(drawn, seed));
+    Seeds.inOrder(drawn, 10, seed -> Map.entry(seed, violations(drawn, seed)))
+        .forEach(found -> assertEquals(List.of(), found.getValue(), "seed " + found.getKey()));
   }
 
   private static void assertHolds(long drawn, long seed) {
