@@ -224,20 +224,25 @@ final class BatchWriter {
     long entryBytes = Math.min(changes.bytes, log.bufferBytes() + changes.largestBytes);
     entryBytes -=
         changes.largestBytes > Encoder.SHARED_BYTES + SPARE_BYTES ? changes.largestBytes : 0;
-    long bytes = entryBytes + carriedBytes + 2 * manifestBytes + SPARE_BYTES;
+    // A large buffer is not kept, so room that goes unused would be made anew for every sync.
+    long shapeBytes = needsManifest(changes) ? 2 * manifestBytes : 0;
+    long bytes = entryBytes + carriedBytes + shapeBytes + SPARE_BYTES;
     if (bytes > Math.max(heldBytes(), KEPT_BUFFER_BYTES / 4)) {
       out = Encoder.sharing(Math.toIntExact(bytes));
     }
   }
 
+  /** A manifest with news is repeated at once, so that no one batch holds the only copy. */
+  private boolean needsManifest(Changes changes) {
+    return changes.manifest
+        || previous.everything()
+        || bytesSinceManifest > MANIFEST_SPACING * manifestBytes;
+  }
+
   private void encode(Changes changes) {
     Segment segment = log.segments.newest();
     address = segment.start + segment.usedBytes;
-    // A manifest with news is repeated at once, so that no one batch holds the only copy.
-    boolean withManifest =
-        changes.manifest
-            || previous.everything()
-            || bytesSinceManifest > MANIFEST_SPACING * manifestBytes;
+    boolean withManifest = needsManifest(changes);
     out.clear();
     issuedPosition += changes.movesPosition ? 1 : 0;
     Batch.begin(out, salt, segment.number, ++sequence, issuedPosition, previous);
