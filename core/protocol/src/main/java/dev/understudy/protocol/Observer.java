@@ -22,8 +22,8 @@ public interface Observer {
   /** The log is durable through this position, whose entry or base has that term. */
   default void onLogged(int partition, long index, long term) {}
 
-  /** A stream's primary logs that entry, whose sections say where its partitions have come. */
-  default void onSections(int stream, Entry entry) {}
+  /** A replica of a stream is about to apply that entry. Its partitions then tell of their own. */
+  default void onStreamApplied(int stream, Entry entry) {}
 
   /** The primary of that term committed through this index. Answers to clients follow. */
   default void onCommitted(Config config, long index, long entryTerm) {}

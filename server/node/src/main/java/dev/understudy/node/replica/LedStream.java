@@ -155,7 +155,6 @@ final class LedStream implements LedPartitions {
         Entry.ofSections(primary.term, nextIndex(), node.parts.clock().wallMillis(), sections);
     sections = new ArrayList<>();
     sectionBytes = 0;
-    node.parts.observer().onSections(primary.replica.partition, entry);
     Encoder out = node.scratch();
     entry.encode(out);
     primary.append(new Entries(primary.term, entry.index(), 1, node.takeScratch()));

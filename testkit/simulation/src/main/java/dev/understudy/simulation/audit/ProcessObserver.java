@@ -252,6 +252,11 @@ public final class ProcessObserver {
     }
 
     @Override
+    public void onStreamApplied(int stream, Entry entry) {
+      checks.onStreamApplied(stream, entry);
+    }
+
+    @Override
     public void onRole(int partition, long term, Activity role) {
       checks.onRole(partition, term, role);
       boots.registeredBootNanos = boots.bootNanos;

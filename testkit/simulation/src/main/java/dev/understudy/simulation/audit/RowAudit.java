@@ -59,7 +59,8 @@ public final class RowAudit {
                 .filter(node -> cluster.node(node).healthySince() <= world.nanos())
                 .toList();
         awaited += whole.size();
-        env.schedule(0, () -> fetch(config.partition(), whole));
+        int wanted = partition;
+        env.schedule(0, () -> fetch(wanted, whole));
       }
     }
     world.runUntil(() -> awaited == 0 || mustStop.getAsBoolean(), LIMIT);

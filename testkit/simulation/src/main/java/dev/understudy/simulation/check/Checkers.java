@@ -6,6 +6,7 @@ import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Effect;
+import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
@@ -43,6 +44,8 @@ public final class Checkers {
   private final Retention retention;
   private final OnePrimary primaries;
   private final EqualReplicas replicas;
+  private final EqualReplicas streamReplicas;
+  private final Streams streams;
   private final AppliedOnce once;
   private final ExpectedAvailability expectedAvailability;
   private final BackInTime back;
@@ -78,6 +81,8 @@ public final class Checkers {
     losses = new ExcusedLosses(partitions, acknowledgements);
     primaries = new OnePrimary(partitions, losses, verdicts);
     replicas = new EqualReplicas(partitions, describe, verdicts);
+    streamReplicas = new EqualReplicas(partitions, Entry::toString, verdicts);
+    streams = configurations.streams;
     once = new AppliedOnce(partitions, describe, verdicts);
     order = new TrueOrder(partitions);
     expectedAvailability = new ExpectedAvailability(copies, disks, rules);
@@ -183,7 +188,7 @@ public final class Checkers {
 
   /** A member has given out its state. It may be one that has yet to hear of a recovery. */
   public void onStateRead(int partition, SavedState state) {
-    if (!losses.hasLost(partition) && survives(partition, state.id())) {
+    if (!hasExcusedLoss(partition) && survives(partition, state.id())) {
       replicas.onStateRead(partition, state, accepted.get(partition).entries());
     }
   }
@@ -209,7 +214,7 @@ public final class Checkers {
   }
 
   public boolean hasExcusedLoss(int partition) {
-    return losses.hasLost(partition);
+    return losses.hasLost(streams.headOf(partition));
   }
 
   /** The observer for a process of the node or manager on a machine. */
@@ -289,20 +294,14 @@ public final class Checkers {
     } else if (recovery != null && recovery.forksAt(entry)) {
       fork(partition, entry, recovery);
     }
-    copies.of(partition, node).onApplied(entry.index());
-    losses.onApplied(
-        partition, entry, replicas.knowsAnother(partition, entry.index(), applied.entryDigest));
-    if (losses.hasLost(partition)
-        || !replicas.onApplied(node, partition, entry, applied.entryDigest, applied.resultDigest)) {
+    boolean isFirst =
+        streams.isInOne(partition)
+            ? replicas.onApplied(node, partition, entry, applied.entryDigest, applied.resultDigest)
+            : onLogApplied(replicas, node, partition, applied);
+    if (!isFirst) {
       return;
     }
-    // A new primary commits its predecessors' entries during its grace, which only applying shows.
-    Config newest = configurations.of(partition);
-    if (newest != null) {
-      onSettled(newest, entry.index(), entry.term());
-    }
     if (recovery != null) {
-
       recovery.onFirstApplied(
           new AcceptedLosses.Applied(
               entry, applied.nanos, applied.executed.stream().map(Execution::named).toList()));
@@ -327,6 +326,25 @@ public final class Checkers {
         onNoSpace.accept(partition);
       }
     }
+  }
+
+  /**
+   * Takes an entry with its log's own index. Says whether this replica is the first to apply it.
+   */
+  private boolean onLogApplied(EqualReplicas equal, int node, int head, Application applied) {
+    Entry entry = applied.entry;
+    copies.of(head, node).onApplied(entry.index());
+    losses.onApplied(head, entry, equal.knowsAnother(head, entry.index(), applied.entryDigest));
+    if (losses.hasLost(head)
+        || !equal.onApplied(node, head, entry, applied.entryDigest, applied.resultDigest)) {
+      return false;
+    }
+    // A new primary commits its predecessors' entries during its grace, which only applying shows.
+    Config newest = configurations.of(head);
+    if (newest != null) {
+      onSettled(newest, entry.index(), entry.term());
+    }
+    return true;
   }
 
   private void fork(int partition, Entry first, AcceptedLosses recovery) {
@@ -379,7 +397,11 @@ public final class Checkers {
 
     @Override
     public void onConfigured(Config config) {
-      machine.tell(() -> Checkers.this.onConfigured(config));
+      if (!streams.learn(config)) {
+        int head = config.partitions().first();
+        machine.tell(() -> verdicts.broken("one owner", head, "a second owner is " + config));
+      }
+      machine.tell(() -> Checkers.this.onConfigured(Streams.atHead(config)));
     }
 
     @Override
@@ -393,7 +415,8 @@ public final class Checkers {
     }
 
     @Override
-    public void onLogged(int partition, long index, long term) {
+    public void onLogged(int number, long index, long term) {
+      int partition = streams.headOf(number);
       EntryId end = new EntryId(term, index);
       stock(
           partition,
@@ -418,7 +441,8 @@ public final class Checkers {
     }
 
     @Override
-    public void onReset(int partition, long baseIndex, long baseTerm) {
+    public void onReset(int number, long baseIndex, long baseTerm) {
+      int partition = streams.headOf(number);
       stock(partition, recoverableHistory -> recoverableHistory.onReset(node, baseIndex));
       if (!hasHadRole) {
         // A starting node moves a log up to the state that it has found.
@@ -435,7 +459,8 @@ public final class Checkers {
     }
 
     @Override
-    public void onCopied(int partition, long bytes) {
+    public void onCopied(int number, long bytes) {
+      int partition = streams.headOf(number);
       judge(
           partition,
           () -> {
@@ -445,7 +470,8 @@ public final class Checkers {
     }
 
     @Override
-    public void onRemoved(int partition) {
+    public void onRemoved(int number) {
+      int partition = streams.headOf(number);
       stock(partition, recoverableHistory -> recoverableHistory.onReset(node, 0));
       judge(
           partition,
@@ -456,7 +482,8 @@ public final class Checkers {
     }
 
     @Override
-    public void onCommitted(Config config, long index, long entryTerm) {
+    public void onCommitted(Config used, long index, long entryTerm) {
+      Config config = Streams.atHead(used);
       long nanos = machine.trueNanos();
       judge(
           config.partition(),
@@ -466,7 +493,7 @@ public final class Checkers {
     @Override
     public void onRead(int partition, long term, long index, boolean leased) {
       if (leased) {
-        judge(partition, () -> primaries.onLeasedRead(node, partition, term));
+        judge(partition, () -> primaries.onLeasedRead(node, streams.headOf(partition), term));
       }
       if (!accepted.isEmpty()) {
         judge(partition, () -> accepted.get(partition).onRead(term, index));
@@ -501,17 +528,26 @@ public final class Checkers {
       judge(partition, () -> Checkers.this.onApplied(node, partition, applied));
     }
 
+    @Override
+    public void onStreamApplied(int stream, Entry entry) {
+      int head = streams.headOf(stream);
+      int digest = digest(Entries.of(entry).bytes());
+      Application applied = new Application(entry, List.of(), digest, 0, machine.trueNanos());
+      judge(head, () -> onLogApplied(streamReplicas, node, head, applied));
+    }
+
     private void stock(int partition, Consumer<RecoverableHistory> note) {
       if (!salvages.isEmpty()) {
-        machine.tell(partition, () -> note.accept(salvages.get(partition)));
+        machine.tell(streams.headOf(partition), () -> note.accept(salvages.get(partition)));
       }
     }
 
     private void judge(int partition, Runnable check) {
+      int head = streams.headOf(partition);
       machine.tell(
-          partition,
+          head,
           () -> {
-            if (!losses.hasLost(partition)) {
+            if (!losses.hasLost(head)) {
               check.run();
             }
           });

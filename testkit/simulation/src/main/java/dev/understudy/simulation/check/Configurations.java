@@ -7,7 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The newest configuration of each partition. No version may stand for two different ones. */
 public final class Configurations {
+  final Streams streams;
+
+  /** A stream's is kept under its head, and has that number. */
   private final @Nullable Config[] newest;
+
   private final int replicas;
   private final LongSupplier clock;
   private final Verdicts verdicts;
@@ -19,6 +23,7 @@ public final class Configurations {
 
   Configurations(int partitions, int replicas, LongSupplier clock, Verdicts verdicts) {
     newest = new Config[partitions];
+    streams = new Streams(partitions);
 
     this.replicas = replicas;
     this.clock = clock;
@@ -59,11 +64,11 @@ public final class Configurations {
   }
 
   public @Nullable Config of(int partition) {
-    return newest[partition];
+    return newest[streams.headOf(partition)];
   }
 
   public boolean hasChanged(int partition) {
-    return changed.get(partition);
+    return changed.get(streams.headOf(partition));
   }
 
   public int partitions() {

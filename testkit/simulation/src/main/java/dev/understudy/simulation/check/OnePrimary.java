@@ -47,7 +47,7 @@ final class OnePrimary {
                 .formatted(NodeIds.processName(node), index, committedIndex[partition]));
       }
       if (newestTerm[partition] == 0) {
-        started.incrementAndGet();
+        started.addAndGet(config.partitions().size());
       }
       newestTerm[partition] = entryTerm;
       firstIndexOfTerm[partition] = index;

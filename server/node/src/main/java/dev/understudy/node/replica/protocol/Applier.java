@@ -104,6 +104,8 @@ public final class Applier implements LogReader {
       if (entry.effect() != null) {
         termWithEffects = run.term();
         return true;
+      } else if (replica.config().stream() != null) {
+        replica.node.parts.observer().onStreamApplied(replica.partition, entry);
       }
       state.apply(entry);
     } while (in.remaining() > 0 && state.appliedIndex() == index++ && canApply());

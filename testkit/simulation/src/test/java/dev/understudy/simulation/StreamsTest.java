@@ -1,0 +1,73 @@
+package dev.understudy.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.emulator.Machine;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A cluster whose partitions are replicated in streams keeps the same promises. */
+class StreamsTest {
+  private static final List<Integer> NODES = List.of(0, 1, 2);
+  private static final List<String> USERS = IntStream.range(0, 40).mapToObj(n -> "u" + n).toList();
+
+  private static Story story() {
+    return Story.withSmallLog(1, "disk", "2KB", "fleet.partitions", 60, "settings.streams", 3);
+  }
+
+  /** An append gives the message's number, which shows that all earlier ones are there once. */
+  private static void appendToAll(Story story, long number) {
+    USERS.stream()
+        .map(user -> story.client.send("append", user, "x".repeat(200)))
+        .toList()
+        .forEach(call -> assertEquals(number, call.result()));
+  }
+
+  @Test
+  void aStreamFailsOverWithAllItsPartitions() {
+    try (Story story = story()) {
+      assertEquals(20, story.config().partitions().size());
+      appendToAll(story, 1);
+      int first = story.primary();
+
+      story.stop(first, Machine::powerLoss);
+
+      appendToAll(story, 2);
+      assertNotEquals(first, story.primary());
+      story.start(first);
+      story.awaitWhole(3);
+      appendToAll(story, 3);
+    }
+  }
+
+  @Test
+  void aBlackoutLosesNothing() {
+    try (Story story = story()) {
+      for (int round = 1; round <= 3; round++) {
+        appendToAll(story, round);
+        NODES.forEach(node -> story.stop(node, Machine::powerLoss));
+        NODES.forEach(story::start);
+      }
+      appendToAll(story, 4);
+    }
+  }
+
+  @Test
+  void anEmptiedNodeGetsACopyOfEachStream() {
+    try (Story story = story()) {
+      appendToAll(story, 1);
+      for (int node : NODES) {
+        story.wipe(node);
+        story.start(node);
+        story.run(ofSeconds(20));
+        story.awaitWhole(3);
+      }
+      assertTrue(story.count(Seen.copyReceived()) >= 9);
+      appendToAll(story, 2);
+    }
+  }
+}
