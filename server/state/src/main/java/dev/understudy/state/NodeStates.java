@@ -7,6 +7,7 @@ import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.Role;
+import dev.understudy.protocol.StoredConfig;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.NamedService;
 import dev.understudy.service.Service;
@@ -24,6 +25,7 @@ import dev.understudy.state.machine.Position;
 import dev.understudy.state.mail.BlockedKeys;
 import dev.understudy.state.memory.MemoryEngine;
 import dev.understudy.state.runs.RunEngine;
+import dev.understudy.state.streams.PartitionRepair;
 import dev.understudy.state.streams.StreamEngine;
 import dev.understudy.state.work.ProcessDamage;
 import java.util.ArrayList;
@@ -134,7 +136,8 @@ public final class NodeStates implements NodeState {
     idWindowMillis = settings.idWindowMillis();
     mostIdBytes = settings.idBytes();
     Host host = new Host(env, service, settings, observer, new EngineEvents());
-    engine = store == null ? new MemoryEngine(host) : new StreamEngine(new RunEngine(host, store));
+    engine =
+        store == null ? new MemoryEngine(host) : new StreamEngine(new RunEngine(host, store), log);
 
     ReplicaSizes census =
         new ReplicaSizes(new SlicedWalk(env), partitions, settings.ballastBytes());
@@ -166,6 +169,10 @@ public final class NodeStates implements NodeState {
     all.addAll(log.partitions());
 
     for (int partition : all) {
+      byte[] note = log.partition(partition).note();
+      if (StoredConfig.isOfStream(note)) {
+        onStream(partition, StoredConfig.fromBytes(note).config().partitions());
+      }
       PartitionHandle handle =
           new PartitionHandle(this, partition, found.getOrDefault(partition, Position.EMPTY));
       partitions.put(partition, handle);
@@ -191,10 +198,11 @@ public final class NodeStates implements NodeState {
   @Override
   public void onStream(int stream, PartitionRanges ofStream) {
     PartitionHandle handle = partitions.get(stream);
-    if (streams().onStream(stream, ofStream) && handle != null && handle.isAttached()) {
+    if (streams().partitionsOf(stream) == null && handle != null && handle.isAttached()) {
       // A peer has asked for it, and was told of an empty partition.
       handle.startEmpty();
     }
+    streams().onStream(stream, ofStream);
   }
 
   @Override
@@ -532,10 +540,19 @@ public final class NodeStates implements NodeState {
     }
 
     @Override
+    public byte @Nullable [] wantedPart(int partition) {
+      PartitionRepair repair = partition(partition).partitionRepair();
+      return repair == null ? null : repair.wantedPart();
+    }
+
+    @Override
     public Import startImport(int partition, long index, long term) {
       Position position = new Position(index, term);
-      return engine.startImport(
-          partition, position, built -> partition(partition).install(built, position));
+      PartitionRepair repair = partition(partition).partitionRepair();
+      return repair != null
+          ? repair.startImport(position)
+          : engine.startImport(
+              partition, position, built -> partition(partition).install(built, position));
     }
   }
 }

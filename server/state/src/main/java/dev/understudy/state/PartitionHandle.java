@@ -12,6 +12,8 @@ import dev.understudy.state.engine.HeapConverter;
 import dev.understudy.state.engine.HeapConverter.Converting;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.streams.PartitionRepair;
+import dev.understudy.state.streams.StreamState;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -170,6 +172,20 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
   private void giveWayToCopy() {
     if (live instanceof Converting old) {
       old.giveWayToCopy();
+    } else if (partitionRepair() != null) {
+      node.copies.cancel(partition);
+      endPartitionRepair();
+    }
+  }
+
+  /** Null unless this is a stream, and the copy on its way is of some of its partitions. */
+  @Nullable PartitionRepair partitionRepair() {
+    return live instanceof StreamState stream ? stream.repair() : null;
+  }
+
+  private void endPartitionRepair() {
+    if (live instanceof StreamState stream) {
+      stream.endRepair();
     }
   }
 
@@ -252,8 +268,15 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
   @Override
   public void repair(Supplier<List<Address>> sources, Runnable done) {
     long minIndex = foreignCall == null ? reachedIndex() : appliedIndex() + 1;
-    awaitsRepair = live != null && live.stop() != null && !Stop.isWhole(live.stop());
     giveWayToCopy();
+    if (live instanceof StreamState stream && !lacksEntries()) {
+      stream.beginRepair();
+    }
+    awaitsRepair =
+        partitionRepair() == null
+            && live != null
+            && live.stop() != null
+            && !Stop.isWhole(live.stop());
     node.copies.receive(
         partition, Math.max(minIndex, currentLog.unreadIndex()), sources, false, done);
   }
@@ -276,6 +299,7 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
   public void cancelRepair() {
     if (exists()) {
       node.copies.cancel(partition);
+      endPartitionRepair();
     }
     if (awaitsRepair) {
       awaitsRepair = false;
@@ -354,6 +378,7 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
   @Override
   public void recover() {
     node.copies.cancel(partition);
+    endPartitionRepair();
     if (shelved) {
       node.env.reached("an operator goes back to a shelved state");
       if (node.log.shelved(partition) != null) {

@@ -14,11 +14,11 @@ record StreamPartition(PartitionHandle stream, int partition) implements Partiti
   }
 
   private RunState state() {
-    return whole().partition(partition);
+    return whole().partitions.get(partition);
   }
 
   private @Nullable RunState stateIfUsed() {
-    return exists() ? whole().partitionIfUsed(partition) : null;
+    return exists() ? whole().partitions.ifUsed(partition) : null;
   }
 
   @Override
@@ -34,12 +34,12 @@ record StreamPartition(PartitionHandle stream, int partition) implements Partiti
 
   @Override
   public long appliedTerm() {
-    return exists() ? whole().appliedTerm(partition) : 0;
+    return exists() ? whole().partitions.appliedTerm(partition) : 0;
   }
 
   @Override
   public boolean isBusy() {
-    return stream.isBusy();
+    return stream.isBusy() || (exists() && whole().lags(partition));
   }
 
   @Override
@@ -59,7 +59,7 @@ record StreamPartition(PartitionHandle stream, int partition) implements Partiti
 
   @Override
   public boolean canRunAfter(long index) {
-    return exists() && appliedIndex() >= index;
+    return exists() && !whole().lags(partition) && appliedIndex() >= index;
   }
 
   @Override
@@ -70,7 +70,7 @@ record StreamPartition(PartitionHandle stream, int partition) implements Partiti
   /** A state that has been shelved meanwhile must hear of it too. */
   @Override
   public void endTerm() {
-    RunState state = stream.isAttached() ? whole().partitionIfUsed(partition) : null;
+    RunState state = stream.isAttached() ? whole().partitions.ifUsed(partition) : null;
     if (state != null) {
       state.endTerm();
     }

@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.World;
-import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.PartitionRanges;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -115,27 +114,6 @@ class StreamStateTest {
       assertTrue(history.entries.size() < 1000);
     } while (state.appliedIndex() == 0 || state.reachedIndex() == state.appliedIndex());
     return state;
-  }
-
-  @Test
-  void aSectionThatDoesNotFollowItsPartitionIsDamage() {
-    World world = new World(1);
-    StreamHistory history = new StreamHistory(world);
-    history.write(30);
-    StateRig backup = StreamHistory.replica(world);
-    history.feed(backup, 5);
-    Entry later =
-        history.entries.stream()
-            .skip(25)
-            .filter(each -> !each.sections().isEmpty())
-            .findFirst()
-            .get();
-
-    backup.states.partition(STREAM).apply(Entry.ofSections(1, 6, 0, later.sections()));
-    assertEquals(5, backup.states.partition(STREAM).appliedIndex());
-    world.runFor(Duration.ofMillis(10));
-    assertEquals(List.of(STREAM), backup.damaged);
-    assertFalse(backup.states.partition(STREAM).exists());
   }
 
   @Test

@@ -36,7 +36,7 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
     window = new Window(copies.pathFrom(source));
     channel = copies.switchboard.connect(source, Hello.Purpose.COPY, CopyMessage.CODEC, this);
     copies.receiving++;
-    byte[] part = copies.snapshots.wantedPart();
+    byte[] part = copies.snapshots.wantedPart(transfer.partition);
     channel.send(
         part == null
             ? new CopyMessage.Fetch(transfer.partition, transfer.minIndex, transfer.urgent)

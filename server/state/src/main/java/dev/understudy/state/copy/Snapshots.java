@@ -33,7 +33,7 @@ public interface Snapshots {
   void export(int partition, long minIndex, Consumer<@Nullable Export> then);
 
   /** Which rows to fetch, in the store's own terms, or null for all. */
-  default byte @Nullable [] wantedPart() {
+  default byte @Nullable [] wantedPart(int partition) {
     return null;
   }
 

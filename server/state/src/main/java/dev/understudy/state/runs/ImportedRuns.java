@@ -4,6 +4,7 @@ import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.ids.RequestIds;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.runs.file.Run;
 import dev.understudy.state.runs.file.RunBuilder;
 import dev.understudy.state.runs.file.StoredRuns;
 import dev.understudy.state.snapshot.SnapshotReader;
@@ -59,7 +60,9 @@ public final class ImportedRuns {
         // Malformed ids are refused now, and not at the partition's first write.
         RequestIds.decode(ids, host.settings().idWindowMillis());
       }
-      made.add(new StoredRuns(open.partition, open.position, List.of(open.rows.end(ids, hour))));
+      Run run = open.rows.end(ids, hour);
+      run.throughIndex = open.position.index();
+      made.add(new StoredRuns(open.partition, open.position, List.of(run)));
     }
   }
 }

@@ -152,7 +152,6 @@ public final class RunEngine implements Engine {
         partition,
         position,
         (from, stored, done) -> {
-          stored.runs().get(0).throughIndex = position.index();
           catalog.list(from, stored, () -> {});
           from.endOnceListed(() -> install(from, stored, built), done);
         });

@@ -161,6 +161,10 @@ public final class RunImport implements Snapshots.Import {
     }
   }
 
+  public boolean hasEnded() {
+    return ended;
+  }
+
   private void besideLoop(Runnable work, Runnable next, Completion done) {
     env.offloadBulk(
         () -> failureOf(work),

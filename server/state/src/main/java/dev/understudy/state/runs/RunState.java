@@ -117,6 +117,11 @@ public final class RunState implements LiveState {
     }
   }
 
+  /** Whether it has been given a write to run since its last term ended. */
+  public boolean takesCalls() {
+    return takesCalls;
+  }
+
   public boolean isPaused() {
     return awaited != null;
   }

@@ -1,6 +1,7 @@
 package dev.understudy.state.streams;
 
 import dev.understudy.env.Completion;
+import dev.understudy.log.NodeLog;
 import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.Engine;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StreamEngine implements Engine {
   private final RunEngine runs;
+  private final NodeLog logs;
 
   /**
    * Every stream that this boot has found or heard of, by number. Their partitions never change.
@@ -32,18 +34,17 @@ public final class StreamEngine implements Engine {
   /** Those that have a state here, though it may be closed. */
   private final Map<Integer, StreamState> states = new TreeMap<>();
 
-  public StreamEngine(RunEngine runs) {
+  public StreamEngine(RunEngine runs, NodeLog logs) {
     this.runs = runs;
+    this.logs = logs;
   }
 
-  /** Says whether that is news. */
-  public boolean onStream(int number, PartitionRanges partitions) {
+  public void onStream(int number, PartitionRanges partitions) {
     PartitionRanges before = known.putIfAbsent(number, partitions);
     if (before != null && !before.equals(partitions)) {
       throw new IllegalStateException(
           "stream %d has partitions %s here, and not %s".formatted(number, before, partitions));
     }
-    return before == null;
   }
 
   /** Null unless that is the number of a known stream. */
@@ -67,7 +68,7 @@ public final class StreamEngine implements Engine {
         found -> {
           for (StoredStream stored : runs.catalog.streams()) {
             onStream(stored.number(), stored.partitions());
-            states.put(stored.number(), new StreamState(runs, stored));
+            states.put(stored.number(), new StreamState(runs, logs, stored));
             stored.partitions().stream().forEach(found::remove);
             found.put(stored.number(), stored.low());
           }
@@ -83,7 +84,7 @@ public final class StreamEngine implements Engine {
     }
     return states.computeIfAbsent(
         number,
-        none -> new StreamState(runs, StoredStream.exactlyAt(number, partitions, position)));
+        none -> new StreamState(runs, logs, StoredStream.exactlyAt(number, partitions, position)));
   }
 
   @Override
@@ -116,11 +117,16 @@ public final class StreamEngine implements Engine {
         });
   }
 
-  private StreamState install(RunImport from, StoredStream stream, List<StoredRuns> copied) {
-    erase(stream.number(), copied);
-    copied.forEach(runs::adopt);
+  private StreamState install(RunImport from, StoredStream stream, List<StoredRuns> copies) {
+    StreamState old = states.get(stream.number());
+    if (old == null) {
+      copies.forEach(runs::adopt);
+    } else {
+      old.close();
+      old.partitions.replace(stream.partitions(), copies);
+    }
     runs.catalog.onCopyAdopted(from);
-    StreamState state = new StreamState(runs, stream);
+    StreamState state = new StreamState(runs, logs, stream);
     states.put(stream.number(), state);
     return state;
   }
@@ -131,27 +137,18 @@ public final class StreamEngine implements Engine {
     if (state == null) {
       runs.tellKnownDamage(number);
     } else {
-      state.usedPartitions().forEach(each -> runs.tellKnownDamage(each.partition));
+      state.partitions.used().forEach(each -> runs.tellKnownDamage(each.partition));
     }
   }
 
   @Override
   public void erase(int number) {
-    erase(number, List.of());
-    // A stream's number is taken for a partition's until the node has heard of it.
-    runs.erase(number);
-  }
-
-  private void erase(int number, List<StoredRuns> replacements) {
     StreamState state = states.remove(number);
-    if (state != null) {
+    if (state == null) {
+      runs.erase(number);
+    } else {
       state.close();
-      Map<Integer, Position> next = new TreeMap<>();
-      replacements.forEach(each -> next.put(each.partition(), each.position()));
-      state
-          .usedPartitions()
-          .forEach(
-              old -> runs.erase(old.partition, next.getOrDefault(old.partition, Position.EMPTY)));
+      state.partitions.replace(state.partitions.numbers, List.of());
       runs.catalog.unlistStream(number);
     }
   }
@@ -159,7 +156,7 @@ public final class StreamEngine implements Engine {
   @Override
   public long storedBytes(int number) {
     StreamState state = states.get(number);
-    return state == null ? runs.storedBytes(number) : state.storedBytes();
+    return state == null ? runs.storedBytes(number) : state.partitions.storedBytes;
   }
 
   @Override

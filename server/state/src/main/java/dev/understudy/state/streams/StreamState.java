@@ -1,5 +1,7 @@
 package dev.understudy.state.streams;
 
+import dev.understudy.log.NodeLog;
+import dev.understudy.log.PartitionLog;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.PartitionRanges;
@@ -13,15 +15,13 @@ import dev.understudy.state.machine.Position;
 import dev.understudy.state.runs.RunEngine;
 import dev.understudy.state.runs.RunState;
 import dev.understudy.state.runs.file.StoredStream;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,22 +31,16 @@ import org.jspecify.annotations.Nullable;
  * section to its partition, and knows how far all of them are stored.
  */
 public final class StreamState implements LiveState {
-  private final RunEngine engine;
+  public final PartitionStates partitions;
+  final RunEngine engine;
+  final int number;
+  final BehindPartitions behind;
+  private final NodeLog logs;
   private final StateEvents owner;
-  private final StateEvents events = new PartitionEvents();
   private final Runnable onReady = this::onReady;
-  private final int number;
-  private final PartitionRanges partitions;
 
-  // These are by a partition's place in the stream. One that was never used has no state.
-  private final @Nullable RunState[] states;
-  private final long[] terms;
-
-  /** Those that have been given a section since the last checkpoint began. */
-  private final BitSet changed = new BitSet();
-
-  /** Those that have failed a read, by partition. */
-  private final Map<Integer, RunState> troubled = new TreeMap<>();
+  /** The partitions of which some rows cannot be read. They go on applying. */
+  private final Set<Integer> flawed = new TreeSet<>();
 
   private Position applied;
 
@@ -57,56 +51,27 @@ public final class StreamState implements LiveState {
   private StoredStream listed;
 
   private Position durable;
-  private long storedBytes;
   private @Nullable Checkpoint checkpoint;
-  private boolean wantsAnotherCheckpoint;
-  private boolean hasMisfit;
+  private boolean owesCheckpoint;
+  private @Nullable PartitionRepair repair;
+  private @Nullable Stop toldStop;
   private boolean closed;
 
-  /** Takes over the states that the engine has of those partitions. */
-  StreamState(RunEngine engine, StoredStream stored) {
+  StreamState(RunEngine engine, NodeLog logs, StoredStream stored) {
     this.engine = engine;
+    this.logs = logs;
     owner = engine.host.events();
     number = stored.number();
-    partitions = stored.partitions();
     listed = stored;
     applied = stored.low();
     durable = stored.low();
     reached = stored.high();
-    states = new RunState[partitions.size()];
-    terms = new long[partitions.size()];
-    partitions.stream().filter(engine::has).forEach(this::partition);
+    partitions = new PartitionStates(engine, stored.partitions(), new PartitionEvents());
+    behind = new BehindPartitions(this);
   }
 
-  /** The state of one of its partitions, which is made if need be. */
-  public RunState partition(int partition) {
-    int place = partitions.indexOf(partition);
-    RunState state = states[place];
-    if (state == null) {
-      state = engine.attach(partition, Position.EMPTY);
-      state.reportTo(events);
-      states[place] = state;
-      terms[place] = state.stored().position().term();
-      storedBytes += state.stored().bytes();
-    }
-    return state;
-  }
-
-  /** The same, or null if it was never used. */
-  public @Nullable RunState partitionIfUsed(int partition) {
-    return states[partitions.indexOf(partition)];
-  }
-
-  public long appliedTerm(int partition) {
-    return terms[partitions.indexOf(partition)];
-  }
-
-  Stream<RunState> usedPartitions() {
-    return Arrays.stream(states).filter(Objects::nonNull);
-  }
-
-  long storedBytes() {
-    return storedBytes;
+  PartitionLog log() {
+    return logs.partition(number);
   }
 
   @Override
@@ -125,11 +90,14 @@ public final class StreamState implements LiveState {
     list(listed.low(), () -> {});
   }
 
+  /** Whether a partition lacks sections that the stream has applied. It then takes no calls. */
+  public boolean lags(int partition) {
+    return behind.contains(partition);
+  }
+
   @Override
   public boolean isBusy() {
-    return hasMisfit
-        || (!troubled.isEmpty() && troubled.values().stream().anyMatch(RunState::isPaused))
-        || engine.isBusy(onReady);
+    return engine.isBusy(onReady);
   }
 
   @Override
@@ -146,51 +114,30 @@ public final class StreamState implements LiveState {
 
   @Override
   public void apply(Entry entry, @Nullable Answer answer) {
-    if (hasMisfit) {
-      return;
-    }
     Position position = new Position(entry.index(), entry.term());
     if (position.index() >= reached.index()) {
       reached = position;
     }
     for (Section section : entry.sections()) {
-      if (!apply(section)) {
-        onMisfit(entry, section);
-        return;
+      if (!partitions.numbers.contains(section.partition())) {
+        throw new IllegalStateException(
+            "stream %d has logged a section of partition %d"
+                .formatted(number, section.partition()));
+      } else if (!behind.passesOver(section)) {
+        give(section);
       }
     }
     applied = position;
   }
 
-  /** Says whether the section fits its partition. A replay passes over what that has stored. */
-  private boolean apply(Section section) {
-    int place = partitions.indexOf(section.partition());
-    if (place < 0) {
-      return false;
+  /** A section that does not fit shows that the partition's state is of another history. */
+  void give(Section section) {
+    if (!partitions.apply(section)) {
+      RunState state = partitions.get(section.partition());
+      state.onDamaged(
+          "its entry %d of term %d does not go on from the state, which is at entry %d"
+              .formatted(section.run().firstIndex(), section.run().term(), state.appliedIndex()));
     }
-    RunState state = partition(section.partition());
-    Entries run = section.run();
-    long next = state.appliedIndex() + 1;
-    if (run.lastIndex() < next) {
-      return run.term() <= terms[place];
-    }
-    // A memtable may be frozen in the middle of a section.
-    long termBefore = run.firstIndex() == next ? section.termBefore() : run.term();
-    if (run.firstIndex() > next || termBefore != terms[place]) {
-      return false;
-    }
-    terms[place] = run.term();
-    changed.set(place);
-    state.apply(run.from(next));
-    return true;
-  }
-
-  private void onMisfit(Entry entry, Section section) {
-    hasMisfit = true;
-    String reason =
-        "entry %d does not go on from its state, at index %d of term %d"
-            .formatted(entry.index(), section.run().firstIndex(), entry.term());
-    engine.host.env().schedule(0, () -> events.onDamaged(section.partition(), reason));
   }
 
   @Override
@@ -200,76 +147,166 @@ public final class StreamState implements LiveState {
 
   @Override
   public @Nullable Stop stop() {
-    if (troubled.isEmpty()) {
-      return null;
-    }
-    return troubled.values().stream()
-        .map(StreamState::stopOf)
+    return flawed.isEmpty() && behind.isEmpty() ? null : worstOf(troubled().map(this::stopOf));
+  }
+
+  private Stream<Integer> troubled() {
+    return Stream.concat(flawed.stream(), behind.partitions().stream());
+  }
+
+  private @Nullable Stop stopOf(int partition) {
+    RunState state = partitions.get(partition);
+    Stop stop =
+        worstOf(Stream.of(state.isClosed() ? null : state.stop(), behind.stopOf(partition)));
+    return stop == null
+        ? null
+        : new Stop(
+            "in the stream's partition " + partition + ", " + stop.reason(),
+            stop.extent(),
+            stop.hasFailedARead());
+  }
+
+  private static @Nullable Stop worstOf(Stream<@Nullable Stop> stops) {
+    return stops
         .filter(Objects::nonNull)
         .max(Comparator.comparing(Stop::isWhole).thenComparing(Stop::extent))
         .orElse(null);
   }
 
-  private static @Nullable Stop stopOf(RunState state) {
-    Stop stop = state.stop();
-    return stop == null
-        ? null
-        : new Stop(naming(state.partition, stop.reason()), stop.extent(), stop.hasFailedARead());
+  /** The node hears in a later turn, since it may be in the middle of applying. */
+  private void reviewHealth() {
+    engine.host.env().schedule(0, this::tellHealth);
   }
 
-  private static String naming(int partition, String reason) {
-    return "in the stream's partition " + partition + ", " + reason;
+  private void tellHealth() {
+    Stop stop = stop();
+    if (!closed && !Objects.equals(stop, toldStop)) {
+      toldStop = stop;
+      owner.onHealth(number, stop);
+    }
+  }
+
+  void onCaughtUp() {
+    reviewHealth();
+    payCheckpoint();
+    onReady();
   }
 
   @Override
   public boolean onResumed() {
     boolean hasResumed = false;
-    for (RunState state : List.copyOf(troubled.values())) {
-      hasResumed |= state.onResumed();
+    for (int partition : List.copyOf(behind.partitions())) {
+      hasResumed |= partitions.get(partition).onResumed();
     }
     return hasResumed;
   }
 
   @Override
   public void awaitPeer() {
-    troubled.values().forEach(RunState::awaitPeer);
+    flawed.forEach(partition -> partitions.get(partition).awaitPeer());
   }
 
+  /** The log must keep whatever a partition that is behind, or is being copied, will need. */
   @Override
   public void checkpoint() {
     if (applied.equals(durable)) {
       owner.onDurable(number, durable, 0);
     } else if (checkpoint != null) {
-      wantsAnotherCheckpoint |= !applied.equals(checkpoint.position);
+      owesCheckpoint |= !applied.equals(checkpoint.position);
+    } else if (!behind.isEmpty() || repair != null) {
+      owesCheckpoint = true;
+      owner.onDurable(number, durable, 0);
     } else {
       checkpoint = new Checkpoint();
       checkpoint.start();
     }
   }
 
+  private void payCheckpoint() {
+    if (owesCheckpoint) {
+      owesCheckpoint = false;
+      checkpoint();
+    }
+  }
+
   private void list(Position low, Runnable whenDurable) {
-    listed = new StoredStream(number, partitions, low, reached);
+    listed = new StoredStream(number, partitions.numbers, low, reached);
     engine.catalog.list(listed, whenDurable);
   }
 
   @Override
   public void export(Consumer<Snapshots.@Nullable Export> then) {
-    if (hasMisfit) {
+    export(partitions.numbers, then);
+  }
+
+  @Override
+  public void exportPart(byte[] part, Consumer<Snapshots.@Nullable Export> then) {
+    PartitionRanges wanted = PartitionRepair.WANTED.fromBytes(part);
+    if (ahead() == null && wanted.stream().allMatch(partitions.numbers::contains)) {
+      export(wanted, then);
+    } else {
+      then.accept(null);
+    }
+  }
+
+  private void export(PartitionRanges wanted, Consumer<Snapshots.@Nullable Export> then) {
+    if (troubled().anyMatch(wanted::contains)) {
       then.accept(null);
     } else {
       StreamExport.open(
-          StoredStream.exactlyAt(number, partitions, applied),
-          usedPartitions().filter(state -> state.appliedIndex() > 0).toList(),
+          StoredStream.exactlyAt(number, wanted, applied),
+          partitions
+              .used()
+              .filter(state -> state.appliedIndex() > 0 && wanted.contains(state.partition))
+              .toList(),
           then);
     }
+  }
+
+  /** From now on a copy is to bring only the partitions that need one, if any do. */
+  public void beginRepair() {
+    int[] wanted =
+        troubled()
+            .filter(partition -> Stream.ofNullable(stopOf(partition)).anyMatch(Stop::lasts))
+            .mapToInt(Integer::intValue)
+            .toArray();
+    repair = wanted.length == 0 ? null : new PartitionRepair(this, PartitionRanges.of(wanted));
+  }
+
+  /** Null unless that has begun. */
+  public @Nullable PartitionRepair repair() {
+    return repair;
+  }
+
+  public void endRepair() {
+    repair = null;
+    payCheckpoint();
+  }
+
+  /** Those partitions have new states, with their sections through that entry. */
+  void onReplaced(PartitionRanges replaced, long entry) {
+    list(listed.low(), () -> {});
+    for (int partition : replaced.stream().toArray()) {
+      flawed.remove(partition);
+      behind.addCopied(partition, entry);
+      if (checkpoint != null) {
+        checkpoint.onStored(partition);
+      }
+    }
+    behind.catchUp();
+    endRepair();
   }
 
   @Override
   public void close() {
     if (!closed) {
       closed = true;
-      usedPartitions().forEach(RunState::close);
+      partitions.used().forEach(RunState::close);
     }
+  }
+
+  boolean isClosed() {
+    return closed;
   }
 
   private void onReady() {
@@ -288,9 +325,7 @@ public final class StreamState implements LiveState {
     private long costBytes;
 
     void start() {
-      List<RunState> unstored = new ArrayList<>();
-      changed.stream().forEach(place -> unstored.add(Objects.requireNonNull(states[place])));
-      changed.clear();
+      List<RunState> unstored = partitions.takeChanged();
       unstored.forEach(state -> awaited.put(state.partition, state.appliedIndex()));
       if (unstored.isEmpty()) {
         list(position, this::end);
@@ -300,24 +335,23 @@ public final class StreamState implements LiveState {
 
     void onDurable(int partition, long index, long bytes) {
       if (index >= awaited.getOrDefault(partition, Long.MAX_VALUE)) {
-        awaited.remove(partition);
         costBytes += bytes;
-        if (awaited.isEmpty()) {
-          list(position, this::end);
-        }
+        onStored(partition);
+      }
+    }
+
+    void onStored(int partition) {
+      if (awaited.remove(partition) != null && awaited.isEmpty()) {
+        list(position, this::end);
       }
     }
 
     private void end() {
-      if (closed) {
-        return;
-      }
-      checkpoint = null;
-      durable = position;
-      owner.onDurable(number, position, costBytes);
-      if (wantsAnotherCheckpoint) {
-        wantsAnotherCheckpoint = false;
-        checkpoint();
+      if (!closed) {
+        checkpoint = null;
+        durable = position;
+        owner.onDurable(number, position, costBytes);
+        payCheckpoint();
       }
     }
   }
@@ -326,12 +360,13 @@ public final class StreamState implements LiveState {
   private final class PartitionEvents implements StateEvents {
     @Override
     public void onReady(int partition) {
+      behind.catchUp();
       StreamState.this.onReady();
     }
 
     @Override
     public void onListed(long addedBytes, boolean hasAdvanced) {
-      storedBytes += addedBytes;
+      partitions.storedBytes += addedBytes;
       if (hasAdvanced && !listed.high().equals(reached)) {
         list(listed.low(), () -> {});
       }
@@ -344,23 +379,30 @@ public final class StreamState implements LiveState {
       }
     }
 
+    /** What it has stored stays until a copy replaces it. */
     @Override
     public void onDamaged(int partition, String reason) {
-      if (!closed) {
-        owner.onDamaged(number, naming(partition, reason));
-      }
+      behind.addDamaged(partition, reason);
+      partitions.get(partition).close();
+      reviewHealth();
     }
 
     @Override
     public void onPaused(int partition) {
-      troubled.put(partition, partition(partition));
+      if (!partitions.get(partition).isClosed()) {
+        behind.add(partition);
+        reviewHealth();
+      }
     }
 
     @Override
     public void onHealth(int partition, @Nullable Stop stop) {
-      troubled.put(partition, partition(partition));
-      troubled.values().removeIf(state -> state.stop() == null && !state.isPaused());
-      owner.onHealth(number, stop());
+      if (stop == null) {
+        flawed.remove(partition);
+      } else {
+        flawed.add(partition);
+      }
+      reviewHealth();
     }
   }
 }

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A primary that has lost only some rows serves the others for as long as no member is whole,
  * and fetches just those. Otherwise it shelves its state, and joins anew. A backup stays a member
- * until its copy is here, as does any replica that merely cannot read its rows.
+ * until its copy is here, as does any replica that merely cannot read its rows. A stream's primary
+ * hands over, and then copies only the partitions concerned.
  */
 public final class StoppedReplicas {
   /** Many stops end by themselves, as when the managers name a version. */
@@ -70,7 +71,10 @@ public final class StoppedReplicas {
   public void review(Replica replica) {
     Case known = cases.isEmpty() ? null : cases.get(replica.partition);
     Stop stop = of(replica);
-    if (stop != null && stop.extent() == Stop.Extent.PART && leadsAWholeMember(replica)) {
+    if (stop != null
+        && stop.extent() == Stop.Extent.PART
+        && replica.config().stream() == null
+        && leadsAWholeMember(replica)) {
       replica.state.shelveState();
       replica.onDamaged();
       stop = null;

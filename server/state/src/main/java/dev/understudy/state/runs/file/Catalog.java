@@ -169,7 +169,6 @@ public final class Catalog {
   /** Lists all the states of a stream at once. Their runs must be synced. */
   public void listCopy(Object lister, StoredStream stream, List<StoredRuns> states) {
     for (StoredRuns state : states) {
-      state.runs().forEach(run -> run.throughIndex = state.position().index());
       count(state, 1);
       hold(state.runs());
     }

@@ -107,7 +107,7 @@ public final class RunRepair implements Snapshots {
   }
 
   @Override
-  public byte[] wantedPart() {
+  public byte[] wantedPart(int partition) {
     return Holes.CODEC.toBytes(Objects.requireNonNull(holes));
   }
 

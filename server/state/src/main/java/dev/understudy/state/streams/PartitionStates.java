@@ -1,0 +1,113 @@
+package dev.understudy.state.streams;
+
+import dev.understudy.protocol.Entries;
+import dev.understudy.protocol.PartitionRanges;
+import dev.understudy.protocol.Section;
+import dev.understudy.state.engine.StateEvents;
+import dev.understudy.state.machine.Position;
+import dev.understudy.state.runs.RunEngine;
+import dev.understudy.state.runs.RunState;
+import dev.understudy.state.runs.file.StoredRuns;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The states of one stream's partitions. One that was never used has none. */
+public final class PartitionStates {
+  final PartitionRanges numbers;
+  long storedBytes;
+  private final RunEngine engine;
+  private final StateEvents events;
+
+  // These are by a partition's place in the stream.
+  private final @Nullable RunState[] states;
+  private final long[] terms;
+  private final BitSet changed = new BitSet();
+
+  /** Takes over those that the engine has. */
+  PartitionStates(RunEngine engine, PartitionRanges numbers, StateEvents events) {
+    this.engine = engine;
+    this.numbers = numbers;
+    this.events = events;
+    states = new RunState[numbers.size()];
+    terms = new long[numbers.size()];
+    numbers.stream().filter(engine::has).forEach(this::get);
+  }
+
+  /** It is made if need be. */
+  public RunState get(int partition) {
+    int place = numbers.indexOf(partition);
+    RunState state = states[place];
+    if (state == null) {
+      state = engine.attach(partition, Position.EMPTY);
+      state.reportTo(events);
+      states[place] = state;
+      terms[place] = state.stored().position().term();
+      storedBytes += state.stored().bytes();
+    }
+    return state;
+  }
+
+  public @Nullable RunState ifUsed(int partition) {
+    return states[numbers.indexOf(partition)];
+  }
+
+  public long appliedTerm(int partition) {
+    return terms[numbers.indexOf(partition)];
+  }
+
+  Stream<RunState> used() {
+    return Arrays.stream(states).filter(Objects::nonNull);
+  }
+
+  /** Says whether the section fits its partition. A replay passes over what that has already. */
+  boolean apply(Section section) {
+    RunState state = get(section.partition());
+    int place = numbers.indexOf(section.partition());
+    Entries run = section.run();
+    long next = state.appliedIndex() + 1;
+    if (run.lastIndex() < next) {
+      return run.term() <= terms[place];
+    }
+    // A memtable may be frozen in the middle of a section.
+    long termBefore = run.firstIndex() == next ? section.termBefore() : run.term();
+    if (run.firstIndex() > next || termBefore != terms[place]) {
+      return false;
+    }
+    terms[place] = run.term();
+    changed.set(place);
+    state.apply(run.from(next));
+    return true;
+  }
+
+  /** Those that have taken a section since the last call. */
+  List<RunState> takeChanged() {
+    List<RunState> taken =
+        changed.stream().mapToObj(place -> Objects.requireNonNull(states[place])).toList();
+    changed.clear();
+    return taken;
+  }
+
+  /**
+   * Erases the states of those partitions, and gives the engine the copies in their place. The
+   * store's next list has all of that or none.
+   */
+  void replace(PartitionRanges replaced, List<StoredRuns> copies) {
+    Map<Integer, Position> positions = new HashMap<>();
+    copies.forEach(copy -> positions.put(copy.partition(), copy.position()));
+    for (RunState old : used().filter(each -> replaced.contains(each.partition)).toList()) {
+      engine.erase(old.partition, positions.getOrDefault(old.partition, Position.EMPTY));
+      int place = numbers.indexOf(old.partition);
+      storedBytes -= old.stored().bytes();
+      states[place] = null;
+      terms[place] = 0;
+      changed.clear(place);
+    }
+    copies.forEach(engine::adopt);
+  }
+}
