@@ -75,9 +75,11 @@ public record ClusterPlan(
     return IntStream.range(firstNumber(), firstNumber() + configs());
   }
 
-  /** That of the configuration which governs the partition. */
+  /** That of the configuration which governs the partition. A stream's number is left as it is. */
   public int numberOf(int partition) {
-    return firstNumber() + (int) (((partition + 1L) * configs() - 1) / partitions);
+    return streams == 0 || partition < 0 || partition >= partitions
+        ? partition
+        : partitions + (int) (((partition + 1L) * streams - 1) / partitions);
   }
 
   /** Null if the number is a partition's own. */

@@ -195,10 +195,7 @@ public final class Manager {
    * may be its stream's. Null until the cluster is laid out.
    */
   public @Nullable Config config(int number) {
-    if (state.hasPartition(number)) {
-      return state.configOf(number);
-    }
-    return state.hasConfig(number) ? state.config(number) : null;
+    return state.hasPartition(number) || state.hasConfig(number) ? state.configOf(number) : null;
   }
 
   /** The cluster as this manager sees it. Only the leader knows what serves. */

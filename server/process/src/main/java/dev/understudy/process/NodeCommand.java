@@ -113,6 +113,9 @@ public final class NodeCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "turn_gap must be at most 20ms, or heartbeats would be late");
     }
+    if (!onDisk && settings.count("streams", 0) > 0) {
+      throw new IllegalArgumentException("the setting streams needs the disk store");
+    }
     Service hosted = service.host(bound, server.directory());
     Map<String, Object> actual = new TreeMap<>(settings.values());
     actual.put("store", (onDisk ? StoreKind.DISK : StoreKind.MEMORY).toString());

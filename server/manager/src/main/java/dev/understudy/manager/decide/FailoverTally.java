@@ -1,5 +1,6 @@
 package dev.understudy.manager.decide;
 
+import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.Outcomes;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Config;
@@ -30,25 +31,28 @@ final class FailoverTally {
     }
     for (Draft draft : round.drafts.values()) {
       Config before = draft.base;
+      int count = ClusterState.partitionsIn(before);
       boolean vacant = draft.primary().equals(Member.NOBODY);
-      appointed += draft.hasNewTerm() && !vacant && before.successor() == NodeIds.NONE ? 1 : 0;
+      appointed += draft.hasNewTerm() && !vacant && before.successor() == NodeIds.NONE ? count : 0;
       dropped +=
-          PartitionFacts.any(before.members(), member -> !draft.isMember(member.node())) ? 1 : 0;
+          PartitionFacts.any(before.members(), member -> !draft.isMember(member.node()))
+              ? count
+              : 0;
       standIns +=
           draft.completeMembers().size() < draft.members().size() && before.filling().isEmpty()
-              ? 1
+              ? count
               : 0;
       alone +=
           (draft.solo == Config.Solo.TAKEN
                       || draft.completeMembers().size() < draft.members().size())
                   && draft.config().savesOneCopy()
                   && !before.savesOneCopy()
-              ? 1
+              ? count
               : 0;
       if (!draft.members().isEmpty()) {
         reportedUnavailable.remove(draft.partition);
       } else if (vacant && reportedUnavailable.add(draft.partition)) {
-        leaderless++;
+        leaderless += count;
       }
     }
     if (appointed + dropped + standIns > 0) {

@@ -24,7 +24,7 @@ final class Overrides {
       return;
     }
     if (held.members().isEmpty() || held.nodes().stream().anyMatch(n -> fleet.find(n) == null)) {
-      String reason = "partition " + partition + " has a forgotten version on unknown nodes";
+      String reason = state.nameOf(partition) + " has a forgotten version on unknown nodes";
       agenda.note(Event.Kind.ALARM, NodeIds.NONE, reason);
       return;
     }
@@ -32,7 +32,7 @@ final class Overrides {
     agenda.note(
         Event.Kind.ALARM,
         NodeIds.NONE,
-        "adopted a version of partition " + partition + " that the managers had forgotten");
+        "adopted a version of " + state.nameOf(partition) + " that the managers had forgotten");
     Draft draft = new Draft(held, PartitionNotes.none(partition));
     draft.touched = true;
     for (int node : held.nodes()) {
@@ -71,7 +71,8 @@ final class Overrides {
     if (!restart.logSource().equals(source)) {
       draft.takeLogOf(restart.logSource());
     }
-    String reason = restart.by() + " restarted partition " + draft.partition + " on " + view.name();
+    String reason =
+        restart.by() + " restarted " + facts.state.nameOf(draft.partition) + " on " + view.name();
     facts.agenda.note(Event.Kind.PARTITION_FORCED, draft.partition, reason);
   }
 

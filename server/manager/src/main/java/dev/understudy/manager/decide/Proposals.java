@@ -96,7 +96,9 @@ final class Proposals {
       facts.agenda.note(
           Event.Kind.DISK_ROLLED_BACK,
           node,
-          facts.view(subject).name() + " lacks committed writes of partition " + draft.partition);
+          facts.view(subject).name()
+              + " lacks committed writes of "
+              + facts.state.nameOf(draft.partition));
       draft.lose(node);
     } else if (!draft.dismissed.contains(node)) {
       draft.dismissed.add(node);

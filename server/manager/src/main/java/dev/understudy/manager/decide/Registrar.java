@@ -335,7 +335,7 @@ final class Registrar {
     for (int partition : partitions) {
       if (state.hasConfig(partition) && round.draft(partition).names(view.node())) {
         holds.beforeLoss(partition, view.node(), round).lose(view.node());
-        lost++;
+        lost += ClusterState.partitionsIn(state.config(partition));
       }
     }
     if (lost > 0) {

@@ -82,8 +82,8 @@ public final class SelfReportedHealth {
             Event.Kind.ALARM,
             view.node(),
             view.name()
-                + " holds committed writes of partition "
-                + partition
+                + " holds committed writes of "
+                + fleet.state.nameOf(partition)
                 + " that conflict with its primary's; they are kept");
       }
     }
@@ -100,8 +100,8 @@ public final class SelfReportedHealth {
             Event.Kind.ALARM,
             view.node(),
             view.name()
-                + " has stopped its replica of partition "
-                + stopped.partition()
+                + " has stopped its replica of "
+                + fleet.state.nameOf(stopped.partition())
                 + ": "
                 + stopped.reason());
       }

@@ -96,7 +96,7 @@ public final class OperatorDesk {
     } else if (request instanceof OperatorMessage.Drain drain) {
       drain(drain.machine(), reply, nodes -> reply.accept(drained(nodes, "drained")));
     } else if (request instanceof OperatorMessage.Resume resume) {
-      reply.accept(Resumptions.answer(resume, fleet));
+      reply.accept(Resumptions.answer(resume, state, fleet));
     } else if (request instanceof OperatorMessage.AcceptClocks) {
       reply.accept(acceptClocks());
     } else if (request instanceof OperatorMessage.Undrain undrain) {
@@ -109,13 +109,8 @@ public final class OperatorDesk {
     } else if (request instanceof OperatorMessage.RemoveManager remove) {
       boolean gone = raft.seats().stream().noneMatch(seat -> seat.id() == remove.id());
       reply.accept(seating(raft.remove(remove.id()), gone, remove.id(), "removed"));
-    } else if (state.hasPlan()
-        && state.plan().streams() > 0
-        && (request instanceof OperatorMessage.Recover
-            || request instanceof OperatorMessage.RecoverAll)) {
-      reply.accept(new Refused("`recover` does not work with the setting streams yet"));
     } else if (request instanceof OperatorMessage.Recover recover
-        && exists(recover.partition(), reply)) {
+        && (state.hasConfig(recover.partition()) || exists(recover.partition(), reply))) {
       recoveries.recover(recover, reply);
     } else if (request instanceof OperatorMessage.RecoverAll recover && exists(0, reply)) {
       recoveries.recoverAll(recover, reply);

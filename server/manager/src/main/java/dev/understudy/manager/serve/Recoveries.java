@@ -23,10 +23,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -70,32 +69,32 @@ final class Recoveries {
 
   void recover(OperatorMessage.Recover request, Consumer<Reply> reply) {
     int partition = request.partition();
-    Config config = state.config(partition);
+    Config config = state.configOf(partition);
     long accepted = request.acceptLossAt();
     if (accepted < 0) {
       reply.accept(new Refused(NO_SUCH_DRY_RUN));
     } else if (accepted != 0 && config.forcedAt() > accepted && view.isUnavailable(config)) {
-      reply.accept(new Refused(hasChanged(partition)));
+      reply.accept(new Refused(hasChanged(config)));
     } else if (accepted != 0 && config.forcedAt() > accepted) {
       int source = config.primary().node();
       reply.accept(
           new Recovery(partition, accepted, true, source, 0, "It has been recovered.", ""));
     } else if (accepted == 0 ? !view.isUnavailable(config) : view.isServing(config)) {
-      reply.accept(new Refused("partition " + partition + " has a live primary"));
+      reply.accept(new Refused(ClusterState.nameOf(config) + " has a live primary"));
     } else if (accepted == 0 && isOnlyCutOff(config)) {
       reply.accept(
           new Refused(
-              "partition "
-                  + partition
+              ClusterState.nameOf(config)
                   + " needs no recovery: "
                   + view.waitOf(config).describe()
                   + ", or stop those nodes"));
     } else {
       run(
-          List.of(partition),
+          List.of(config.partition()),
           accepted,
           reply,
-          (found, version) -> reply.accept(outcome(found.get(0), version, accepted != 0)));
+          (found, version) ->
+              reply.accept(outcome(partition, found.get(0), version, accepted != 0)));
     }
   }
 
@@ -124,21 +123,15 @@ final class Recoveries {
   }
 
   private Reply outcomeUnderAnEarlierLeader(long accepted) {
-    IntPredicate isRecovered =
-        each -> state.hasConfig(each) && state.config(each).forcedAt() > accepted;
+    Predicate<Config> isRecovered = config -> config.forcedAt() > accepted;
     int recovered =
         accepted < 0 || !state.isLaidOut()
             ? 0
-            : (int) IntStream.range(0, state.plan().partitions()).filter(isRecovered).count();
+            : StatusView.count(state.placedConfigs().stream().filter(isRecovered));
     if (recovered == 0) {
       return new Refused(NO_SUCH_DRY_RUN);
     }
-    int left =
-        (int)
-            view.unavailable().stream()
-                .mapToInt(Config::partition)
-                .filter(isRecovered.negate())
-                .count();
+    int left = StatusView.count(view.unavailable().stream().filter(isRecovered.negate()));
     return new RecoveryOfAll(
         accepted,
         recovered,
@@ -167,18 +160,18 @@ final class Recoveries {
     }
   }
 
-  private Reply outcome(Inspection found, long version, boolean accepted) {
-    int partition = found.config.partition();
+  private Reply outcome(int asked, Inspection found, long version, boolean accepted) {
+    int number = found.config.partition();
     if (hostOf(found).equals(Member.NOBODY)) {
-      return new Refused("no live node can take partition " + partition);
+      return new Refused("no live node can take " + state.nameOf(number));
     }
     return accepted && !isRecovered(found, version)
-        ? new Refused(hasChanged(partition))
-        : describe(found, version, neededBeside(Set.of(partition), view.unavailable()));
+        ? new Refused(hasChanged(found.config))
+        : describe(asked, found, version, neededBeside(Set.of(number), view.unavailable()));
   }
 
-  private static String hasChanged(int partition) {
-    return "partition " + partition + " has changed since the dry run; repeat it";
+  private static String hasChanged(Config config) {
+    return ClusterState.nameOf(config) + " has changed since the dry run; repeat it";
   }
 
   /** Sums up a dry run of many partitions, or its outcome. */
@@ -191,6 +184,7 @@ final class Recoveries {
     private final List<Inspection> empty = new ArrayList<>();
     private final List<Inspection> withCopy = new ArrayList<>();
     private int recovered;
+    private int takenPartitions;
 
     Summary(long version, boolean isAccepted) {
       this.version = version;
@@ -206,9 +200,10 @@ final class Recoveries {
       missingDisks.addAll(RecoveryStakes.missingDisks(found, state));
       if (!isAccepted || isRecovered(found, version)) {
         taken.add(partition);
+        takenPartitions += ClusterState.partitionsIn(found.config);
       }
       if (isRecovered(found, version)) {
-        recovered++;
+        recovered += ClusterState.partitionsIn(found.config);
       } else if (!isAccepted || !view.isServing(state.config(partition))) {
         (found.source().isEmpty() ? empty : withCopy).add(found);
         silent.addAll(found.absent());
@@ -221,19 +216,25 @@ final class Recoveries {
       List<Recovery> sample = new ArrayList<>();
       slices.forEach(
           Stream.concat(empty.stream(), withCopy.stream()).limit(OperatorMessage.MAX_PAGE).toList(),
-          each -> sample.add(describe(each, version, needed)),
+          each -> sample.add(describe(each.config.partitions().first(), each, version, needed)),
           () ->
               then.accept(
                   new RecoveryOfAll(
                       version,
                       recovered,
-                      empty.size() + withCopy.size(),
-                      empty.size(),
-                      isAccepted ? 0 : Math.max(0, unavailable.size() - taken.size()),
+                      count(empty) + count(withCopy),
+                      count(empty),
+                      isAccepted
+                          ? 0
+                          : Math.max(0, StatusView.count(unavailable.stream()) - takenPartitions),
                       MachineNames.of(silent, ", "),
                       sample,
                       RecoveryStakes.toErase(missingDisks, needed))));
     }
+  }
+
+  private static int count(List<Inspection> found) {
+    return StatusView.count(found.stream().map(each -> each.config));
   }
 
   /** The machines whose disks may hold the last copies of other partitions. */
@@ -245,9 +246,9 @@ final class Recoveries {
         .collect(Collectors.toSet());
   }
 
-  private Recovery describe(Inspection found, long version, Set<Integer> needed) {
+  private Recovery describe(int partition, Inspection found, long version, Set<Integer> needed) {
     return new Recovery(
-        found.config.partition(),
+        partition,
         version,
         isRecovered(found, version),
         found.source().map(Member::node).orElse(NodeIds.NONE),

@@ -19,6 +19,10 @@ final class RecoveryStakes {
   static String loss(Inspection found, ClusterState state) {
     Config config = found.config;
     List<String> sentences = new ArrayList<>();
+    if (config.stream() != null) {
+      sentences.add(
+          "This is for ALL of %s, which have one log.".formatted(ClusterState.nameOf(config)));
+    }
     sentences.add(
         found
             .source()

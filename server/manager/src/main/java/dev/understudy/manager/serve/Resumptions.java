@@ -3,6 +3,7 @@ package dev.understudy.manager.serve;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.link.NodeLink;
+import dev.understudy.manager.state.ClusterState;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.StoppedReplica;
 import dev.understudy.protocol.operations.OperatorMessage;
@@ -21,16 +22,19 @@ final class Resumptions {
 
   private Resumptions() {}
 
-  static String warning(int node, StoppedReplica stopped) {
+  static String warning(ClusterState cluster, int node, StoppedReplica stopped) {
     String state =
         stopped.blocksPartition()
-            ? "partition %d is out of service, as no replica can go on. On %s, %s"
-            : "partition %d has a replica that awaits repair. On %s, %s";
-    return state.formatted(stopped.partition(), NodeIds.processName(node), stopped.reason());
+            ? "%s is out of service, as no replica can go on. On %s, %s"
+            : "%s has a replica that awaits repair. On %s, %s";
+    return state.formatted(
+        cluster.nameOf(stopped.partition()), NodeIds.processName(node), stopped.reason());
   }
 
   /** The primary logs the decision, so nothing is committed here. */
-  static OperatorMessage.Reply answer(OperatorMessage.Resume request, Fleet fleet) {
+  static OperatorMessage.Reply answer(
+      OperatorMessage.Resume request, ClusterState state, Fleet fleet) {
+    int number = state.hasPlan() ? state.plan().numberOf(request.partition()) : request.partition();
     List<String> lines = new ArrayList<>();
     for (NodeView view : fleet.views()) {
       NodeLink link = fleet.link(view);
@@ -41,8 +45,8 @@ final class Resumptions {
       int before = lines.size();
       report.stopped().stream()
           .filter(StoppedReplica::blocksPartition)
-          .filter(each -> request.partition() < 0 || each.partition() == request.partition())
-          .forEach(each -> lines.add("partition " + each.partition() + ": " + each.reason()));
+          .filter(each -> number < 0 || each.partition() == number)
+          .forEach(each -> lines.add(state.nameOf(each.partition()) + ": " + each.reason()));
       if (request.confirmed() && lines.size() > before) {
         link.send(new ReportMessage.Resume(request.partition()));
       }

@@ -62,7 +62,7 @@ final class Rollout {
       if (report != null) {
         report.holdbacks().stream()
             .map(Holdback::partition)
-            .filter(partition -> state.config(partition).primary().node() == node)
+            .filter(partition -> state.configOf(partition).primary().node() == node)
             .forEach(partitions::add);
       }
     }

@@ -379,7 +379,7 @@ public final class StatusView {
     } else if (isUnavailable(config)) {
       return waitOf(config).describe();
     } else if (impasse != null) {
-      return Resumptions.warning(config.primary().node(), impasse);
+      return Resumptions.warning(state, config.primary().node(), impasse);
     } else if (isClosed(partition, config)) {
       return standby().equals(Standby.NONE)
           ? "a restore has closed it"
@@ -619,7 +619,7 @@ public final class StatusView {
       if (report != null) {
         report.stopped().stream()
             .limit(Math.max(0, SAMPLE - warnings.size()))
-            .forEach(each -> warnings.add(Resumptions.warning(entry.record().node(), each)));
+            .forEach(each -> warnings.add(Resumptions.warning(state, entry.record().node(), each)));
       }
       if (report != null && report.diskStopped() && warnings.size() < SAMPLE) {
         warnings.add(

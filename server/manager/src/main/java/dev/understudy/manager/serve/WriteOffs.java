@@ -57,10 +57,9 @@ final class WriteOffs {
 
   void answer(OperatorMessage.WriteOff request, Consumer<Reply> reply) {
     Set<Integer> machines = new TreeSet<>(request.machines());
-    List<PartitionWait> waits =
-        view.unavailable().stream().map(config -> PartitionWait.of(config, state)).toList();
+    List<Config> unavailable = view.unavailable();
     if (request.absent()) {
-      waits.forEach(wait -> MachineNames.machines(wait.absent()).forEach(machines::add));
+      unavailable.forEach(each -> MachineNames.machines(awaitedBy(each)).forEach(machines::add));
     }
     List<NodeView> named =
         fleet.views().stream()
@@ -75,16 +74,18 @@ final class WriteOffs {
     } else if (gone.isEmpty()) {
       reply.accept(new Progress(true, 0, "No partition waits for an absent node."));
     } else {
-      writeOff(gone, waits, request.confirmed(), reply);
+      writeOff(gone, unavailable, request.confirmed(), reply);
     }
   }
 
   private void writeOff(
-      List<NodeView> gone, List<PartitionWait> waits, boolean confirmed, Consumer<Reply> reply) {
+      List<NodeView> gone, List<Config> unavailable, boolean confirmed, Consumer<Reply> reply) {
     Set<Integer> nodes = new TreeSet<>(gone.stream().map(NodeView::node).toList());
     String names = MachineNames.of(nodes, ", ");
     long waiting =
-        waits.stream().filter(wait -> wait.absent().stream().anyMatch(nodes::contains)).count();
+        StatusView.count(
+            unavailable.stream()
+                .filter(each -> awaitedBy(each).stream().anyMatch(nodes::contains)));
     if (waiting > 0) {
       // It would end no wait, and the node's return would no longer end it either.
       String text =
@@ -100,6 +101,10 @@ final class WriteOffs {
               .formatted(names, stakes(gone, nodes));
       reply.accept(new Progress(true, 0, text));
     }
+  }
+
+  private List<Integer> awaitedBy(Config config) {
+    return PartitionWait.of(config, state).absent();
   }
 
   private boolean isSurveying() {
@@ -124,7 +129,10 @@ final class WriteOffs {
     gone.stream()
         .flatMapToInt(node -> Arrays.stream(node.entry().partitions()))
         .distinct()
-        .forEach(each -> counts.merge(stakeOf(state.config(each), nodes), 1, Integer::sum));
+        .mapToObj(state::config)
+        .forEach(
+            each ->
+                counts.merge(stakeOf(each, nodes), ClusterState.partitionsIn(each), Integer::sum));
     StringBuilder text = new StringBuilder();
     counts.forEach((stake, count) -> text.append("\n  " + count + " partitions " + stake.text));
     return text.toString();

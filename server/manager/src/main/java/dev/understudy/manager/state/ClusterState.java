@@ -430,7 +430,18 @@ public final class ClusterState {
     return isLaidOut() && partition >= 0 && partition < plan().partitions();
   }
 
-  /** The partition's own configuration, or its stream's. */
+  /** Names the number for an operator, who knows only of partitions. */
+  public String nameOf(int number) {
+    return hasConfig(number) ? nameOf(configs[number]) : "partition " + number;
+  }
+
+  public static String nameOf(Config config) {
+    return config.stream() == null
+        ? "partition " + config.partition()
+        : "stream %d (partitions %s)".formatted(config.partition(), config.partitions());
+  }
+
+  /** The partition's own configuration, or its stream's. It also takes a stream's number. */
   public Config configOf(int partition) {
     return configs[plan().numberOf(partition)];
   }

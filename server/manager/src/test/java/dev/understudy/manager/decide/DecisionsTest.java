@@ -86,13 +86,13 @@ class DecisionsTest {
     try (Table table = new Table("down down down up")) {
       String before = table.decide();
       Member source = table.fleet.view(3).life();
-      long version = table.state.config(0).version();
+      long version = table.state.configOf(0).version();
       table
           .planner
           .orders()
           .force(
               new OperatorOrders.Restart(
-                  0, version, source, false, source, FLOOR, List.of(source), "a test"));
+                  number(), version, source, false, source, FLOOR, List.of(source), "a test"));
       assertEquals(before, table.decide());
     }
   }
@@ -133,17 +133,17 @@ class DecisionsTest {
       table.decide();
       List<Member> lives =
           Stream.of(members.split(" ")).map(node -> firstLife(Integer.parseInt(node))).toList();
-      long version = table.state.config(0).version();
+      long version = table.state.configOf(0).version();
       table.planner.propose(
           firstLife(0),
           new Proposal(
-              0,
+              number(),
               version,
               Proposal.Kind.MEMBERS,
               lives,
               new Proposal.Basis(FLOOR, List.of(), Openings.NONE)));
       assertEquals(decision, table.decide());
-      assertTrue(table.state.config(0).version() > version, "a refusal must be final too");
+      assertTrue(table.state.configOf(0).version() > version, "a refusal must be final too");
     }
   }
 
@@ -203,7 +203,7 @@ class DecisionsTest {
       Set<Integer> tried = new TreeSet<>();
       for (int step = 0; step < 150; step++) {
         table.runFor(Duration.ofMillis(100));
-        Config config = table.state.config(0);
+        Config config = table.state.configOf(0);
         tried.add(config.primary().node());
         if (config.member(config.primary().node()) != null) {
           table.propose(Proposal.Kind.YIELD, List.of(), null);
@@ -236,12 +236,23 @@ class DecisionsTest {
     }
   }
 
+  ClusterPlan plan(int nodes) {
+    return new ClusterPlan(1, 3, nodes);
+  }
+
+  private int number() {
+    return plan(1).firstNumber();
+  }
+
+  private Config.@Nullable OfStream stream() {
+    return plan(1).newStream(number(), 1);
+  }
+
   private static Member firstLife(int node) {
     return new Member(node, 100 + node, 1);
   }
 
-  private static final class Table
-      implements AutoCloseable, ClusterState.Listener, Planner.Replies {
+  private final class Table implements AutoCloseable, ClusterState.Listener, Planner.Replies {
     final World world = new World(1);
     final Environment env = world.add("manager").start();
     final ClusterState state = new ClusterState(env::nanos, this);
@@ -256,7 +267,7 @@ class DecisionsTest {
               .map(word -> Node.valueOf(word.toUpperCase(Locale.ROOT)))
               .toList();
       Outcomes founding = new Outcomes();
-      founding.plan = new ClusterPlan(1, 3, nodes.size());
+      founding.plan = plan(nodes.size());
       founding.newSchemas.add(new byte[] {1});
       founding.enabledSchema = new byte[] {1};
       Outcomes failure = new Outcomes();
@@ -269,11 +280,12 @@ class DecisionsTest {
       layout.layout = state.nextLayoutStep();
       layout.configs.add(
           Config.settled(
-              0,
-              1,
-              firstLife(0),
-              List.of(firstLife(0), firstLife(1), firstLife(2)),
-              Config.Solo.FORBIDDEN));
+                  number(),
+                  1,
+                  firstLife(0),
+                  List.of(firstLife(0), firstLife(1), firstLife(2)),
+                  Config.Solo.FORBIDDEN)
+              .withStream(stream()));
       state.apply(1, ++index, layout);
       state.apply(1, ++index, failure);
       Agenda agenda = new Agenda(env);
@@ -307,7 +319,7 @@ class DecisionsTest {
         for (NodeView view : fleet.views()) {
           if (view.health().isAlive()) {
             fleet.onHeard(view);
-            fleet.onAnswer(view, state.config(0).version());
+            fleet.onAnswer(view, state.configOf(0).version());
           }
         }
         world.runFor(step);
@@ -318,17 +330,19 @@ class DecisionsTest {
       List<Member> subjects = List.of(firstLife(node));
       planner.propose(
           firstLife(0),
-          new Proposal(0, state.config(0).version(), Proposal.Kind.DROP, subjects, null));
+          new Proposal(number(), state.configOf(0).version(), Proposal.Kind.DROP, subjects, null));
     }
 
     void propose(Proposal.Kind kind, List<Member> subjects, Proposal.@Nullable Basis basis) {
-      Config config = state.config(0);
-      planner.propose(config.primary(), new Proposal(0, config.version(), kind, subjects, basis));
+      Config config = state.configOf(0);
+      planner.propose(
+          config.primary(), new Proposal(number(), config.version(), kind, subjects, basis));
     }
 
     String decide() {
       world.runFor(Duration.ofMillis(50));
-      Config config = state.config(0);
+      Config config = state.configOf(0);
+      assertEquals(stream(), config.stream());
       int primary = config.primary().node();
       boolean led =
           primary != NodeIds.NONE
