@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,7 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Damage to the disk store is found early and told at once, and costs only the damaged rows. */
 class DamagedRowsTest {
   private static final List<Integer> NODES = List.of(0, 1, 2);
-  private static final List<String> USERS =
+  static final List<String> USERS =
       IntStream.range(0, 30).mapToObj(number -> "u" + number).toList();
   private static final String HIT = "u7";
   private static final Seen ALARM = logged(Level.ALARM, "needs a full copy");
@@ -41,8 +42,9 @@ class DamagedRowsTest {
     return storyWithColdRows("settings.min_copies", 1);
   }
 
-  private static Story storyWithColdRows(String key, Object value) {
-    Story story = Story.withSmallLog(1, "disk", "2KB", "settings.log_bytes", "64KB", key, value);
+  static Story storyWithColdRows(Object... keysAndValues) {
+    Object[] all = Stream.concat(Stream.of("settings.log_bytes", "64KB"), Stream.of(keysAndValues)).toArray();
+    Story story = Story.withSmallLog(1, "disk", "2KB", all);
     USERS.forEach(user -> story.client.send("append", user, bodyOf(user)).result());
     appendMany(story, 100);
     story.run(ofSeconds(70));
@@ -63,18 +65,18 @@ class DamagedRowsTest {
     return "for " + user + "x".repeat(5000);
   }
 
-  private static List<String> runsOn(Drive drive) {
+  static List<String> runsOn(Drive drive) {
     return drive.list().keySet().stream().filter(StoreFiles::isOfRuns).toList();
   }
 
-  private static Drive harmed(Story story, int node) {
+  static Drive harmed(Story story, int node) {
     story.cluster.nodes.get(node).mayHalt = true;
     story.harms.onHarm(story.node(node), Monitor.Harm.DAMAGED);
     return story.node(node).drive();
   }
 
   /** The files are then as an earlier release wrote them, and the node cannot mend them. */
-  private static void spoil(Story story, int node, String user, boolean unreadable) {
+  static void spoil(Story story, int node, String user, boolean unreadable) {
     spoilSector(story, node, user, unreadable);
     dropParity(story.node(node).drive());
   }
@@ -96,7 +98,7 @@ class DamagedRowsTest {
     }
   }
 
-  private static void assertServed(Story story, String user) {
+  static void assertServed(Story story, String user) {
     assertTrue(story.client.send("list", user, 5).result().toString().contains(bodyOf(user)));
   }
 

@@ -1,0 +1,81 @@
+package dev.understudy.simulation;
+
+import static dev.understudy.simulation.Seen.copyReceived;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.emulator.Machine;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Damage to a partition's rows costs its stream a copy of that partition, and no more. */
+class DamagedStreamsTest {
+  private static final List<Integer> NODES = List.of(0, 1, 2);
+
+  private static Story story() {
+    return DamagedRowsTest.storyWithColdRows("fleet.partitions", 40, "settings.streams", 1);
+  }
+
+  /** Each node in turn is the only one whose rows are read. */
+  private static void assertEveryReplicaIsSound(Story story) {
+    for (int round = 0; round < 4; round++) {
+      DamagedRowsTest.USERS.forEach(user -> DamagedRowsTest.assertServed(story, user));
+      int primary = story.primary();
+      story.stop(primary, Machine::powerLoss);
+      story.client.append("on");
+      story.start(primary);
+      story.awaitWhole(3);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPrimaryHandsOverAndStaysAMemberWhileItCopies(boolean unreadable) {
+    try (Story story = story()) {
+      int first = story.primary();
+      DamagedRowsTest.spoil(story, first, "u7", unreadable);
+
+      DamagedRowsTest.assertServed(story, "u7");
+
+      assertNotEquals(first, story.primary());
+      long version = story.config().version();
+      story.awaitEvent(copyReceived().on(story.node(first)));
+      story.run(ofSeconds(1));
+      assertTrue(story.config().isComplete(first));
+      assertTrue(story.config().version() <= version + 1, "only the floor has been raised");
+      assertEveryReplicaIsSound(story);
+    }
+  }
+
+  @Test
+  void membersThatAreEachDamagedInAnotherPartitionAllBecomeWhole() {
+    try (Story story = story()) {
+      NODES.forEach(node -> DamagedRowsTest.spoil(story, node, "u" + (7 + node), false));
+
+      story.run(ofSeconds(200));
+
+      NODES.forEach(node -> assertEquals(1, story.count(copyReceived().on(story.node(node)))));
+      assertEveryReplicaIsSound(story);
+    }
+  }
+
+  @Test
+  void aMemberThatLacksItsFilesIsRepaired() {
+    try (Story story = story()) {
+      int backup = story.backups().get(0);
+      var drive = DamagedRowsTest.harmed(story, backup);
+      story.stop(backup, Machine::kill);
+      DamagedRowsTest.runsOn(drive).forEach(drive::delete);
+
+      story.start(backup);
+
+      story.awaitEvent(copyReceived().on(story.node(backup)));
+      story.awaitWhole(3);
+      assertEveryReplicaIsSound(story);
+    }
+  }
+}
