@@ -207,7 +207,11 @@ public final class NodeStates implements NodeState {
 
   @Override
   public PartitionCalls.InStream inStream(int partition) {
-    return new StreamPartition(partition(streams().streamOf(partition)), partition);
+    int stream = streams().streamOf(partition);
+    if (stream < 0) {
+      throw new IllegalStateException("partition " + partition + " is in no stream here");
+    }
+    return new StreamPartition(partition(stream), partition);
   }
 
   private StreamEngine streams() {
@@ -525,11 +529,12 @@ public final class NodeStates implements NodeState {
     @Override
     public void exportPart(
         int partition, long minIndex, byte[] part, Consumer<@Nullable Export> then) {
-      PartitionHandle handle = partitions.get(partition);
+      int stream = engine instanceof StreamEngine streams ? streams.streamOf(partition) : -1;
+      PartitionHandle handle = partitions.get(stream < 0 ? partition : stream);
       if (handle == null) {
         then.accept(null);
       } else {
-        handle.exportPart(minIndex, part, then);
+        handle.exportPart(partition, minIndex, part, then);
       }
     }
 

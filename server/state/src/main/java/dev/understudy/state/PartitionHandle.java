@@ -286,9 +286,14 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
     live().mend(donors, node.fetcher);
   }
 
-  void exportPart(long minIndex, byte[] part, Consumer<Snapshots.@Nullable Export> then) {
-    if (durable != null && live().appliedIndex() >= minIndex) {
-      live().exportPart(part, then);
+  /** Takes this state's number, or that of a partition in this stream. */
+  void exportPart(int number, long minIndex, byte[] part, Consumer<Snapshots.@Nullable Export> then) {
+    LiveState state = durable == null ? null : live();
+    if (number != partition && state instanceof StreamState stream) {
+      state = stream.partitions.ifUsed(number);
+    }
+    if (state != null && state.appliedIndex() >= minIndex) {
+      state.exportPart(part, then);
     } else {
       then.accept(null);
     }

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.Partitioning;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +60,20 @@ class DamagedStreamsTest {
       story.run(ofSeconds(200));
 
       NODES.forEach(node -> assertEquals(1, story.count(copyReceived().on(story.node(node)))));
+      assertEveryReplicaIsSound(story);
+    }
+  }
+
+  @Test
+  void membersThatHaveEachLostOtherRowsOfOnePartitionAllBecomeWhole() {
+    try (Story story = DamagedRowsTest.storyWithColdRows("fleet.partitions", 2, "settings.streams", 1)) {
+      List<String> neighbours =
+          DamagedRowsTest.USERS.stream().filter(user -> Partitioning.partitionOf(user, 2) == 1).toList();
+      NODES.forEach(node -> DamagedRowsTest.spoil(story, node, neighbours.get(4 * node), false));
+
+      story.run(ofSeconds(300));
+
+      assertEquals(2, story.count(copyReceived()));
       assertEveryReplicaIsSound(story);
     }
   }

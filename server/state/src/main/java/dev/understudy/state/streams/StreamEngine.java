@@ -52,14 +52,14 @@ public final class StreamEngine implements Engine {
     return known.get(number);
   }
 
-  /** The number of the known stream that has a partition. */
+  /** The number of the known stream that has a partition, or -1. */
   public int streamOf(int partition) {
     for (Map.Entry<Integer, PartitionRanges> stream : known.entrySet()) {
       if (stream.getValue().contains(partition)) {
         return stream.getKey();
       }
     }
-    throw new IllegalStateException("partition " + partition + " is in no stream here");
+    return -1;
   }
 
   @Override

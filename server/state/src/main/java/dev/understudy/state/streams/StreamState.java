@@ -1,5 +1,9 @@
 package dev.understudy.state.streams;
 
+import dev.understudy.state.Donors;
+import dev.understudy.state.copy.Copies;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import dev.understudy.log.NodeLog;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.protocol.Entries;
@@ -260,6 +264,20 @@ public final class StreamState implements LiveState {
               .filter(state -> state.appliedIndex() > 0 && wanted.contains(state.partition))
               .toList(),
           then);
+    }
+  }
+
+  /** Rows are fetched under their partition's number, and come with its own position. */
+  @Override
+  public void mend(Donors donors, Function<Snapshots, Copies> fetcher) {
+    for (int partition : flawed) {
+      RunState state = partitions.get(partition);
+      // One term has one history, whatever became of the others.
+      Predicate<Position> isEarlierHere =
+          position ->
+              position.term() == partitions.appliedTerm(partition)
+                  && position.index() <= state.appliedIndex();
+      state.mend(new Donors(donors.addresses(), isEarlierHere), fetcher);
     }
   }
 
