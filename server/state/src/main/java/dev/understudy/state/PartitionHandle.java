@@ -69,8 +69,15 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
 
   @Override
   public long reachedIndex() {
-    Position ahead = exists() ? node.engine.ahead(partition) : null;
-    return ahead == null ? appliedIndex() : ahead.index();
+    return exists() ? furthestIndex() : 0;
+  }
+
+  private long furthestIndex() {
+    Position ahead = node.engine.ahead(partition);
+    if (ahead != null) {
+      return ahead.index();
+    }
+    return live == null ? Objects.requireNonNull(durable).index() : live.appliedIndex();
   }
 
   /** Whether parts of a stream's state are ahead of the rest, and its log cannot make up for it. */
@@ -287,7 +294,8 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
   }
 
   /** Takes this state's number, or that of a partition in this stream. */
-  void exportPart(int number, long minIndex, byte[] part, Consumer<Snapshots.@Nullable Export> then) {
+  void exportPart(
+      int number, long minIndex, byte[] part, Consumer<Snapshots.@Nullable Export> then) {
     LiveState state = durable == null ? null : live();
     if (number != partition && state instanceof StreamState stream) {
       state = stream.partitions.ifUsed(number);
@@ -351,7 +359,7 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
         || node.copies.isReceiving(partition)) {
       return -1;
     }
-    return live == null ? Objects.requireNonNull(durable).index() : live.appliedIndex();
+    return furthestIndex();
   }
 
   @Override

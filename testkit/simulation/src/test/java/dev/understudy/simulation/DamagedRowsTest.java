@@ -43,7 +43,8 @@ class DamagedRowsTest {
   }
 
   static Story storyWithColdRows(Object... keysAndValues) {
-    Object[] all = Stream.concat(Stream.of("settings.log_bytes", "64KB"), Stream.of(keysAndValues)).toArray();
+    Object[] all =
+        Stream.concat(Stream.of("settings.log_bytes", "64KB"), Stream.of(keysAndValues)).toArray();
     Story story = Story.withSmallLog(1, "disk", "2KB", all);
     USERS.forEach(user -> story.client.send("append", user, bodyOf(user)).result());
     appendMany(story, 100);

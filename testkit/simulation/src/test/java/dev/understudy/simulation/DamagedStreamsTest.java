@@ -66,9 +66,12 @@ class DamagedStreamsTest {
 
   @Test
   void membersThatHaveEachLostOtherRowsOfOnePartitionAllBecomeWhole() {
-    try (Story story = DamagedRowsTest.storyWithColdRows("fleet.partitions", 2, "settings.streams", 1)) {
+    try (Story story =
+        DamagedRowsTest.storyWithColdRows("fleet.partitions", 2, "settings.streams", 1)) {
       List<String> neighbours =
-          DamagedRowsTest.USERS.stream().filter(user -> Partitioning.partitionOf(user, 2) == 1).toList();
+          DamagedRowsTest.USERS.stream()
+              .filter(user -> Partitioning.partitionOf(user, 2) == 1)
+              .toList();
       NODES.forEach(node -> DamagedRowsTest.spoil(story, node, neighbours.get(4 * node), false));
 
       story.run(ofSeconds(300));

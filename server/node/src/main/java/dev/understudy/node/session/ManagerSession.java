@@ -340,7 +340,7 @@ public final class ManagerSession implements Managers {
     byte[] note = log.partition(partition).note();
     long settled =
         Math.max(
-            log.partition(partition).committedIndex(), state.partition(partition).appliedIndex());
+            log.partition(partition).committedIndex(), state.partition(partition).reachedIndex());
     return new ReportMessage.Holding(
         partition,
         end != null,

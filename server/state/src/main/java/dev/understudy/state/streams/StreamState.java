@@ -1,17 +1,15 @@
 package dev.understudy.state.streams;
 
-import dev.understudy.state.Donors;
-import dev.understudy.state.copy.Copies;
-import java.util.function.Function;
-import java.util.function.Predicate;
 import dev.understudy.log.NodeLog;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.Section;
+import dev.understudy.state.Donors;
 import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.Stop;
+import dev.understudy.state.copy.Copies;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.engine.StateEvents;
@@ -27,6 +25,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
