@@ -16,9 +16,9 @@ STORE_FILES = ["*.sst", "*runs-*"]
 
 
 class Cluster:
-    def __init__(self, work, cores):
+    def __init__(self, work, cores, launcher=LAUNCHER):
         self.directory = work / "cluster"
-        self.pinned = ["taskset", "-c", ",".join(map(str, cores)), str(LAUNCHER)]
+        self.pinned = ["taskset", "-c", ",".join(map(str, cores)), str(launcher)]
 
     def run(self, *arguments):
         done = subprocess.run([*self.pinned, *map(str, arguments)], capture_output=True, text=True)
@@ -32,6 +32,10 @@ class Cluster:
         report = self.run("cluster", "up", "--dir", self.directory, "--json", *options)
         self.address = json.loads(report.splitlines()[-1])["address"]
         return time.monotonic() - start
+
+    def stop(self):
+        if (self.directory / "cluster.json").exists():
+            kill([pid for pid in self.pids().values() if pid])
 
     def each(self, key):
         processes = json.loads((self.directory / "cluster.json").read_text())["processes"]
