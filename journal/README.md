@@ -113,6 +113,7 @@ One file for each design decision: the problem, the options tried with their num
 - [Erasing a key](erasure.md)
 - [Readers of the log](log-readers.md)
 - [Reads from the disk](cold-reads.md)
+- [Nodes with far more data than memory](large-nodes.md)
 
 ## The cost of a write
 
