@@ -1,7 +1,9 @@
 package dev.understudy.node.readers;
 
 import dev.understudy.node.link.NodeClock;
+import dev.understudy.env.Environment;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.wire.AboutPartition;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
@@ -34,6 +36,7 @@ final class ReaderConnection implements Channel.Handler<LogMessage> {
   private byte[] sentSchema = {};
   private int buildLevel;
   private boolean isStandby;
+  private boolean hasRefusedAStream;
   private @Nullable Long lastReader;
   private int gathering;
   private boolean isStarting;
@@ -72,6 +75,8 @@ final class ReaderConnection implements Channel.Handler<LogMessage> {
     if (isStandby && !calls.parts.state().role().mayHaveStandby(this::mayComeFrom)) {
       // It could not stop this cluster, so it must not seem ready to take over.
       send(new LogMessage.NotNow(message.tag()));
+    } else if (message instanceof AboutPartition question && isInAStream(question.partition())) {
+      refuseForAStream(message.tag());
     } else if (message instanceof LogMessage.Follow follow) {
       onFollow(follow);
     } else if (message instanceof LogMessage.Poll) {
@@ -96,6 +101,19 @@ final class ReaderConnection implements Channel.Handler<LogMessage> {
           ASKED_BYTES,
           this::send);
     }
+  }
+
+  private boolean isInAStream(int partition) {
+    return calls.replicas.host.numberOf(partition) != partition;
+  }
+
+  /** Such a partition has no log of its own, which would pass for one in which nothing happens. */
+  private void refuseForAStream(long tag) {
+    if (!hasRefusedAStream) {
+      hasRefusedAStream = true;
+      calls.parts.env().log(Environment.Level.WARN, "a cluster with `streams` cannot yet be backed up, archived or followed by a standby");
+    }
+    send(new LogMessage.NotNow(tag));
   }
 
   /** A standby's reader is its cluster's id plus its partition. */
