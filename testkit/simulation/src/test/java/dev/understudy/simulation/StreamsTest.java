@@ -44,9 +44,11 @@ class StreamsTest {
     }
   }
 
+  /** With a log of the usual size nothing is flushed, so each term begins with a replay. */
   @Test
   void aBlackoutLosesNothing() {
-    try (Story story = story()) {
+    try (Story story =
+        new Story(1, "settings.store", "disk", "fleet.partitions", 60, "settings.streams", 3)) {
       for (int round = 1; round <= 3; round++) {
         appendToAll(story, round);
         NODES.forEach(node -> story.stop(node, Machine::powerLoss));

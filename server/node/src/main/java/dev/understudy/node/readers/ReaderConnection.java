@@ -1,10 +1,10 @@
 package dev.understudy.node.readers;
 
-import dev.understudy.node.link.NodeClock;
 import dev.understudy.env.Environment;
+import dev.understudy.node.link.NodeClock;
 import dev.understudy.protocol.Config;
-import dev.understudy.protocol.wire.AboutPartition;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.wire.AboutPartition;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.state.archive.LogMessage;
@@ -111,7 +111,12 @@ final class ReaderConnection implements Channel.Handler<LogMessage> {
   private void refuseForAStream(long tag) {
     if (!hasRefusedAStream) {
       hasRefusedAStream = true;
-      calls.parts.env().log(Environment.Level.WARN, "a cluster with `streams` cannot yet be backed up, archived or followed by a standby");
+      calls
+          .parts
+          .env()
+          .log(
+              Environment.Level.WARN,
+              "a cluster with `streams` cannot yet be backed up, archived or followed by a standby");
     }
     send(new LogMessage.NotNow(tag));
   }

@@ -13,7 +13,7 @@ import java.nio.charset.StandardCharsets;
  * One partition in one term of its primary: its calls, and its own numbering of their entries.
  * Indexes here are the partition's, which need not be those of the primary's log.
  */
-public abstract sealed class LedPartition permits LonePartition, StreamPartition {
+public abstract sealed class LedPartition permits LonePartition, PartitionInStream {
   public final Replicas node;
   public final Primary primary;
   public final int number;

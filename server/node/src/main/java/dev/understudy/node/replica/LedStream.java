@@ -29,10 +29,10 @@ final class LedStream implements LedPartitions {
   private final PartitionRanges partitions;
 
   /** Null for each that has not been used in this term. */
-  private final @Nullable StreamPartition[] used;
+  private final @Nullable PartitionInStream[] used;
 
-  private final Set<StreamPartition> waiting = new LinkedHashSet<>();
-  private final ArrayDeque<StreamPartition> ran = new ArrayDeque<>();
+  private final Set<PartitionInStream> waiting = new LinkedHashSet<>();
+  private final ArrayDeque<PartitionInStream> ran = new ArrayDeque<>();
   private final ArrayDeque<Logged> uncommitted = new ArrayDeque<>();
 
   // The entry that is being made.
@@ -47,24 +47,24 @@ final class LedStream implements LedPartitions {
   private boolean hasBecomeReady;
 
   /** A section, in the stream's entry with that index. */
-  private record Logged(long index, StreamPartition partition, long lastOwnIndex) {}
+  private record Logged(long index, PartitionInStream partition, long lastOwnIndex) {}
 
   LedStream(Replicas node, Primary primary) {
     this.node = node;
     this.primary = primary;
     partitions = primary.replica.config().partitions();
-    used = new StreamPartition[partitions.size()];
+    used = new PartitionInStream[partitions.size()];
     if (node.hasWorkForEveryPartition()) {
       forEach(unused -> {});
     }
   }
 
   @Override
-  public @Nullable StreamPartition get(int partition) {
+  public @Nullable PartitionInStream get(int partition) {
     int slot = partitions.indexOf(partition);
-    StreamPartition found = slot < 0 ? null : used[slot];
+    PartitionInStream found = slot < 0 ? null : used[slot];
     if (slot >= 0 && found == null) {
-      found = new StreamPartition(this, partition, node.parts.state().inStream(partition));
+      found = new PartitionInStream(this, partition, node.parts.state().inStream(partition));
       used[slot] = found;
       if (leadingSinceNanos != 0) {
         found.writes.onLeading(leadingSinceNanos, false);
@@ -78,24 +78,24 @@ final class LedStream implements LedPartitions {
     partitions.stream().forEach(each -> action.accept(Objects.requireNonNull(get(each))));
   }
 
-  private Stream<StreamPartition> used() {
+  private Stream<PartitionInStream> used() {
     return Arrays.stream(used).filter(Objects::nonNull);
   }
 
   /** Those with calls that are not at a worker. One may come several times. */
-  private Stream<StreamPartition> busy() {
+  private Stream<PartitionInStream> busy() {
     return Stream.of(waiting.stream(), ran.stream(), uncommitted.stream().map(Logged::partition))
         .flatMap(each -> each);
   }
 
-  private void forEachWaiting(Consumer<StreamPartition> action) {
+  private void forEachWaiting(Consumer<PartitionInStream> action) {
     if (!waiting.isEmpty()) {
       List.copyOf(waiting).forEach(action);
       waiting.removeIf(each -> !each.waits());
     }
   }
 
-  void watch(StreamPartition partition) {
+  void watch(PartitionInStream partition) {
     if (partition.waits()) {
       waiting.add(partition);
     }
@@ -118,7 +118,7 @@ final class LedStream implements LedPartitions {
     used().forEach(each -> each.writes.onLeading(leadingSinceNanos, false));
   }
 
-  void logSoon(StreamPartition partition) {
+  void logSoon(PartitionInStream partition) {
     if (ran.isEmpty()) {
       node.host.appends.add(primary);
     }
@@ -133,7 +133,7 @@ final class LedStream implements LedPartitions {
     logEntry();
   }
 
-  void append(StreamPartition partition, Section section) {
+  void append(PartitionInStream partition, Section section) {
     int bytes = section.run().bytes().length;
     if (sectionBytes + bytes > Entries.FULL_BYTES) {
       logEntry();
@@ -178,9 +178,9 @@ final class LedStream implements LedPartitions {
       openRecovered();
     }
     if (visitsAll && node.hasWorkForEveryPartition()) {
-      used().forEach(StreamPartition::onApplied);
+      used().forEach(PartitionInStream::onApplied);
     }
-    forEachWaiting(StreamPartition::onApplied);
+    forEachWaiting(PartitionInStream::onApplied);
   }
 
   /**

@@ -19,6 +19,7 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Openings;
+import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.state.archive.LogTail;
@@ -112,6 +113,20 @@ class CheckersTest {
   private void assertBroken(String... rules) {
     world.runFor(Duration.ofMillis(1));
     assertEquals(List.of(rules), verdicts.violations().stream().map(Violation::rule).toList());
+  }
+
+  @Test
+  void aPartitionWithTwoOwners() {
+    node(0).onConfigured(stream(1));
+    node(1).onConfigured(stream(1));
+    assertBroken();
+    node(0).onConfigured(stream(2));
+    assertBroken("one owner");
+  }
+
+  private static Config stream(int number) {
+    return Config.settled(number, number, life(0), List.of(life(0)), Solo.PLANNED)
+        .withStream(new Config.OfStream(PartitionRanges.of(0), number));
   }
 
   @Test

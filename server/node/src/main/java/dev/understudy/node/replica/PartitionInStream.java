@@ -5,7 +5,7 @@ import dev.understudy.protocol.Section;
 import dev.understudy.state.PartitionCalls;
 
 /** A partition of a {@link LedStream}. Its entries become sections, with indexes of its own. */
-final class StreamPartition extends LedPartition {
+final class PartitionInStream extends LedPartition {
   private final LedStream stream;
   private final PartitionCalls.InStream applied;
   private long lastIndex;
@@ -14,7 +14,7 @@ final class StreamPartition extends LedPartition {
   /** Its last entry that the stream has committed in this term. The state may be behind it. */
   private long committedIndex;
 
-  StreamPartition(LedStream stream, int number, PartitionCalls.InStream state) {
+  PartitionInStream(LedStream stream, int number, PartitionCalls.InStream state) {
     super(stream.node, stream.primary, number, state);
     this.stream = stream;
     applied = state;
