@@ -518,19 +518,26 @@ public final class NodeStates implements NodeState {
   private final class Transfers implements Snapshots {
     @Override
     public void export(int partition, long minIndex, Consumer<@Nullable Export> then) {
-      PartitionHandle handle = partitions.get(partition);
+      PartitionHandle handle = holderOf(partition);
       if (handle == null) {
         then.accept(null);
-      } else {
+      } else if (handle.partition == partition) {
         handle.export(minIndex, then);
+      } else {
+        new StreamPartition(handle, partition).export(minIndex, then);
       }
+    }
+
+    /** A backup, and a mending of rows, name a partition although it is in a stream. */
+    private @Nullable PartitionHandle holderOf(int number) {
+      int stream = engine instanceof StreamEngine streams ? streams.streamOf(number) : -1;
+      return partitions.get(stream < 0 ? number : stream);
     }
 
     @Override
     public void exportPart(
         int partition, long minIndex, byte[] part, Consumer<@Nullable Export> then) {
-      int stream = engine instanceof StreamEngine streams ? streams.streamOf(partition) : -1;
-      PartitionHandle handle = partitions.get(stream < 0 ? partition : stream);
+      PartitionHandle handle = holderOf(partition);
       if (handle == null) {
         then.accept(null);
       } else {

@@ -3,8 +3,10 @@ package dev.understudy.state;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.PartitionState.Completed;
+import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.runs.RunState;
 import dev.understudy.state.streams.StreamState;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Passes a partition's calls to whichever state its stream has. The node keeps none of these. */
@@ -79,6 +81,15 @@ record StreamPartition(PartitionHandle stream, int partition) implements Partiti
   @Override
   public void read(byte[] command, Answer answer) {
     state().read(command, answer);
+  }
+
+  /** As {@link Snapshots#export}, with the partition's own indexes. */
+  void export(long minIndex, Consumer<Snapshots.@Nullable Export> then) {
+    if (canRunAfter(minIndex)) {
+      state().export(then);
+    } else {
+      then.accept(null);
+    }
   }
 
   /** No release had streams. */

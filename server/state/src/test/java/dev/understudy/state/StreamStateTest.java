@@ -136,6 +136,25 @@ class StreamStateTest {
   }
 
   @Test
+  void onePartitionCanBeFetchedByItsOwnNumberAndIndex() {
+    World world = new World(1);
+    StreamHistory history = new StreamHistory(world);
+    history.write(40);
+    long index = history.primary.states.inStream(4).appliedIndex();
+    StateRig reader = new StateRig(world, StateRig.Kind.DISK);
+    PartitionState alone = reader.states.partition(4);
+    alone.copy(index + 1, () -> List.of(history.primary.machine.address()), true);
+    world.runFor(Duration.ofSeconds(1));
+    assertFalse(alone.exists());
+
+    alone.copy(index, () -> List.of(history.primary.machine.address()), true);
+    world.await(alone::exists, StateRig.LIMIT);
+    assertEquals(index, alone.appliedIndex());
+    assertEquals(
+        history.primary.value(history.primary.states.inStream(4), "c1"), reader.value(alone, "c1"));
+  }
+
+  @Test
   void aPowerLossLeavesAllOfTheOldStateOrAllOfItsCopy() {
     Set<Long> found = new TreeSet<>();
     for (int seed = 1; seed <= 40; seed++) {
