@@ -58,6 +58,7 @@ final class IncidentCommand implements Callable<Integer> {
             - TimeUnit.MINUTES.toMillis(Ranges.require("--minutes", minutes, 1, 10_000_000));
     try (Operations operations = cluster.operations();
         Partitions partitions = new Partitions(cluster, Duration.ZERO)) {
+      partitions.requireLogReading();
       Status status = operations.status();
       List<NodeStatus> fleet = operations.nodes();
       Incident incident = Incident.of(status, fleet, events(operations, sinceMillis));

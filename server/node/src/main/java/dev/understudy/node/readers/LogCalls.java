@@ -8,6 +8,7 @@ import dev.understudy.node.replica.Replicas;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
+import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.Service;
@@ -140,10 +141,14 @@ public final class LogCalls {
 
   LogMessage trace(LogMessage.Trace trace, long readIndex) {
     Config config = readIndex < 0 ? null : replicas.configOf(trace.partition());
-    if (config == null || readIndex > logs.partition(trace.partition()).lastIndex()) {
+    if (config == null
+        || (config.stream() == null && readIndex > logs.partition(trace.partition()).lastIndex())) {
       return new LogMessage.NotNow(trace.tag());
     }
-    boolean holds = trace.position().precedesEndOf(logs.partition(trace.partition()), config);
+    boolean holds =
+        config.stream() == null
+            ? trace.position().precedesEndOf(logs.partition(trace.partition()), config)
+            : isInStream(trace, readIndex, config);
     Mode mode = parts.state().modes().get(trace.partition());
     return new LogMessage.Traced(
         trace.tag(),
@@ -152,6 +157,22 @@ public final class LogCalls {
         parts.clock().wallMillis(),
         readIndex,
         mode == Mode.RESTORING || mode == Mode.STANDBY);
+  }
+
+  /**
+   * A stream's log does not show a partition's positions. So one of an earlier term is sure only if
+   * no term since has begun on less than all that was committed.
+   */
+  private boolean isInStream(LogMessage.Trace trace, long readIndex, Config config) {
+    long term = trace.position().term();
+    return trace.position().index() == 0
+        || (trace.position().index() <= readIndex
+            && (term == parts.state().inStream(trace.partition()).appliedTerm()
+                || (config.forcedAt() <= term
+                    && !config
+                        .evidence()
+                        .openings()
+                        .mayExclude(new EntryId(term, Long.MAX_VALUE)))));
   }
 
   /**

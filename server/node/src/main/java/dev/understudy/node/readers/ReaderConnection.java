@@ -75,7 +75,9 @@ final class ReaderConnection implements Channel.Handler<LogMessage> {
     if (isStandby && !calls.parts.state().role().mayHaveStandby(this::mayComeFrom)) {
       // It could not stop this cluster, so it must not seem ready to take over.
       send(new LogMessage.NotNow(message.tag()));
-    } else if (message instanceof AboutPartition question && isInAStream(question.partition())) {
+    } else if (message instanceof AboutPartition question
+        && !(message instanceof LogMessage.Trace)
+        && isInAStream(question.partition())) {
       refuseForAStream(message.tag());
     } else if (message instanceof LogMessage.Follow follow) {
       onFollow(follow);
@@ -116,7 +118,7 @@ final class ReaderConnection implements Channel.Handler<LogMessage> {
           .env()
           .log(
               Environment.Level.WARN,
-              "a cluster with `streams` cannot yet be backed up, archived or followed by a standby");
+              "a cluster with `streams` cannot yet be archived or followed by a standby");
     }
     send(new LogMessage.NotNow(tag));
   }
