@@ -107,11 +107,51 @@ Among 4,002 nodes, `zone+noise` gave 158-162 / **1,346-4,729**, where 48 nodes g
 | `three-nodes` | 13,697, 13,828 | 13,930, 14,103 | 4,325, 4,249 |
 | `hot-keys` | 79, 82 | 118, 185 | 126 |
 
+## In the product
+
+Who leads is built, in `node.balance` and `AskedHandovers`, behind the setting [`balance_by_wait`](../docs/balance-by-wait.md). It is the only change between these columns, which are emulated:
+
+| Scenario | Off: p99 / longest | On | Seeds |
+|---|---|---|---|
+| `quiet` | 40-41 / 52-55 | 42 / 53-55, and nothing moves | 2 |
+| `noise` | 232-270 / 444-707 | 218-264 / 461-588 | 6 |
+| `zone-and-noise` | 322-5,997 / 533-6,338 | **216-315 / 447-732** | 6 |
+| `three-nodes` | 13,697-13,828 / 13,930-14,103 | **1,507-1,630 / 1,669-1,830** | 2 |
+| `hot-keys` | 79-82 / 118-185 | 56-63 / 92-161 | 2 |
+| `power-loss` | 73-82 / 487-503 | 78-79 / 449-496 | 2 |
+| `restarts` | 35-36 / 81-83 | 35 / 59-61 | 2 |
+| `slow-syncs` | 128-129 / 150-151 | 128-130 / 161-167 | 2 |
+| `pauses` | 176-216 / 312-378 | 167-243 / **305-589** | 2 |
+| `packet-loss` | 459-528 / 883-989 | 455-532 / **1,162-1,370** | 2 |
+
+The same seeds served for tuning. The last four rows of the first column, and `quiet` and `hot-keys`, are of an earlier commit with the same rules. On real processes, `two-costly-keys-on-one-node` and `primaries-stay-uneven-beside-a-dead-node` in `checks/bugs/commands` pass with it, and fail without.
+
+It gains where a primary is overloaded and the old relief rests. Under noise alone it gains nothing, since the old relief copes in the emulator, and the rest is waiting for stopped members.
+
+The model's numbers did not carry over:
+
+| Tried | What showed | Now |
+|---|---|---|
+| A margin of 2 ms | Equal nodes ran calls in 3 or 8 ms, probably as only some gather work. A quiet fleet made 23 to 38 moves. | 10 ms, and none |
+| A price of 5,000 | Every pause shed primaries. `noise` had 1,600 to 2,300 reconfigurations, and longest waits of 602 to 894. | 20,000: 370 to 490, and 477 to 749 |
+| A partition that leaves its queue behind | One key that kept a real node 72% busy went round the nodes. | It takes its share of the queue along. |
+| A receiver with any queue, if it was under 90% busy | Roles moved as a closed loop began. | Its queue must be short. |
+| Releasing the term without asking | Not built. It saves one commit, but the partition would serve nothing while no manager leads. | The primary asks. |
+
+### Why it is off, and what comes next
+
+1. **It moves roles near the peak.** Three equal nodes made no move at 58% and 85%, 13 at 96% and 54 in a closed loop, where the p99 rose from 389 to 426 ms. Of 700 seeds, explored before partitions took their queues along, ten overloads failed only for that, and one failed without the setting too. Queues there differ by chance, so the gain should probably count only beyond their own spread.
+2. **Its longest waits are worse under `pauses` and `packet-loss`.** That was not traced. A handover takes more round trips among all members than a commit, so it should probably wait while one lags.
+3. **It counts requests.** The worker should time the calls that are long. With streams, `RunTimes` and `Primary.recentRequests` must be fed for each stream, which was not tried.
+4. **The stories of the old rules,** such as `SlowMachineTest`, have not run with it. Some demand that a node gets nothing back while the fleet is idle, which this rule does not promise.
+
+The emulator's `restarts` also shows that a cold node which replays its log at full stretch can become a member, and is then set aside and copied anew. With either setting, some seeds then wait 0.7 to 3.7 s. That is for step 2 below.
+
 ## What it replaces, and in which order
 
 | Step | Build | Delete | Needs |
 |---|---|---|---|
-| 1 | Who leads. A primary can already release its term to a member of its choice, so only the heartbeat changes. | `PrimaryOffload`, `LoadMoves.handOver`, `PrimaryMoves.balance`, the rations in `Loads`, and the relief, excuses and doubts in `OverloadedMachines` | Level 3 |
+| 1 | Who leads: built, and off. Nothing is deleted until it is on. | `PrimaryOffload`, `LoadMoves.handOver`, `PrimaryMoves.balance`, the rations in `Loads`, and the relief, excuses and doubts in `OverloadedMachines` | The four points above |
 | 2 | Leaving backups out, by the primary's proposal of members | `CongestionLimit`, `NarrowPeer`, the time-out in `Proposer.considerDrops`, the rest of `OverloadedMachines` and `StrainGauge`, and the comparisons in `DiskWatch` | Streams |
 | 3 | A takeover when the grace ends, and then a shorter lease and grace | The separate patience for a paused process | Steps 1 and 2 |
 | 4 | Successors by wait, feeding in spare time, and copies for load by cost | `Heat` | Waits and costs in the reports |

@@ -13,9 +13,9 @@ import java.util.List;
  * @param loops how many its process runs
  * @param address where others reach it
  * @param balancesByWait whether it moves its own primaries to where calls would wait less. In the
- *     emulator that cuts the longest waits beside slow and returning machines. It is off until it
- *     has also won on real nodes, at their peak too, and the stories of the rules that it replaces
- *     hold with it. Turn it on, for the managers too, to try it on a fleet with noisy hosts. See
+ *     emulator that cuts the longest wait beside a returning zone from up to 6 s to 0.7 s. It is
+ *     off since it still moves roles among equal nodes near their peak. Turn it on, for the
+ *     managers too, where a few costly keys or a lost zone overload some primaries. See
  *     journal/one-rule-for-slow-machines.md.
  */
 public record NodeOptions(

@@ -26,21 +26,30 @@ final class MoveRule {
   private static final int EVEN_DIVISOR = 8;
 
   private static final double FULL_LOAD = 0.9;
+  private static final double NEVER_IDLE_LOAD = 0.95;
   private static final double SMALL_COST = 0.1;
   private static final long SHORT_QUEUE_MICROS = 20_000;
 
+  /** A longer queue is short only if it is this small a part of the giver's. */
+  private static final int SHORTER_DIVISOR = 4;
+
   private MoveRule() {}
 
-  /** It is negative for a move that is not worth its pause. */
-  static double gainMillis(Load from, Load to, double cost, boolean evensCounts) {
+  /**
+   * It is negative for a move that is not worth its pause.
+   *
+   * @param share of the giver's requests, which take as much of its work and its queue along
+   */
+  static double gainMillis(Load from, Load to, double share, boolean evensCounts) {
+    double cost = share * load(from, 0);
     double here = waitMillis(from, 0);
-    double there = waitMillis(to, cost);
+    double there = waitMillis(to, cost) + share * (double) from.queueMicros() / 1000;
     double margin = MARGIN_MILLIS + MARGIN_SHARE * Math.min(here, there);
     double gain = here - there - margin;
     // A node with cold code shows no queue until it is overwhelmed.
     boolean staysEasier = load(to, cost) <= Math.max(MOST_TRUSTED_LOAD, load(from, 0));
     gain += evensCounts && staysEasier ? EVENING_BONUS * margin : 0;
-    return hasRoom(to, cost) ? gain : Math.min(gain, -margin);
+    return hasRoom(from, to, cost) ? gain : Math.min(gain, -margin);
   }
 
   /** By how many primaries the first leads more than would be even enough. */
@@ -48,10 +57,14 @@ final class MoveRule {
     return from.primaries() - to.primaries() - 1 - to.primaries() / EVEN_DIVISOR;
   }
 
-  /** One that only seems full is tried with a little, for as long as it shows no queue. */
-  private static boolean hasRoom(Load to, double cost) {
-    return load(to, cost) <= FULL_LOAD
-        || (cost <= SMALL_COST && to.queueMicros() < SHORT_QUEUE_MICROS);
+  /**
+   * Batches grow with the load, so a thread that is ever idle may have more room than it shows. It
+   * is tried with a little.
+   */
+  private static boolean hasRoom(Load from, Load to, double cost) {
+    boolean mayBeTried = cost <= SMALL_COST && load(to, 0) < NEVER_IDLE_LOAD;
+    return to.queueMicros() < Math.max(SHORT_QUEUE_MICROS, from.queueMicros() / SHORTER_DIVISOR)
+        && (load(to, cost) <= FULL_LOAD || mayBeTried);
   }
 
   private static double waitMillis(Load node, double moreCost) {

@@ -30,8 +30,8 @@ public final class PrimaryBalancer {
   /** So many milliseconds for each call, times the milliseconds for which that has lasted. */
   private static final double PRICE = 20_000;
 
-  /** The cost that is moved at a time, about a tenth of what a node leads. */
-  private static final double STEP_COST = 0.06;
+  /** The share of its requests that is moved at a time. */
+  private static final double STEP_SHARE = 0.07;
 
   /** Its peers may all give to a node that has just returned, before it has shown any room. */
   private static final int STEPS_TO_EVEN = 2;
@@ -132,7 +132,6 @@ public final class PrimaryBalancer {
     }
     List<Primary> led = led();
     long requests = led.stream().mapToLong(primary -> primary.recentRequests).sum();
-    double costEach = own.busyPercent() / 100.0 / (double) Math.max(led.size(), requests);
     int surplus = MoveRule.surplus(own, theirs);
     int forCounts = surplus <= 0 ? 0 : 1 + surplus / (STEPS_TO_EVEN * savings.size());
     led.removeIf(primary -> !mayGo(primary, to));
@@ -140,16 +139,16 @@ public final class PrimaryBalancer {
     List<Integer> chosen = new ArrayList<>();
     double moved = 0;
     boolean isBehind = false;
-    for (int next = 0; next < led.size() && moved < STEP_COST; next++) {
+    for (int next = 0; next < led.size() && moved < STEP_SHARE; next++) {
       Primary primary = led.get(next);
-      double cost = costEach * primary.recentRequests;
-      boolean relieves = cost > 0 && MoveRule.gainMillis(own, theirs, moved + cost, false) > 0;
+      double share = primary.recentRequests / (double) Math.max(1, requests);
+      boolean relieves = share > 0 && MoveRule.gainMillis(own, theirs, moved + share, false) > 0;
       if (relieves
           || (chosen.size() < forCounts
-              && cost < STEP_COST
-              && MoveRule.gainMillis(own, theirs, moved + cost, true) > 0)) {
+              && share < STEP_SHARE
+              && MoveRule.gainMillis(own, theirs, moved + share, true) > 0)) {
         isBehind |= relieves;
-        moved += cost;
+        moved += share;
         chosen.add(primary.replica.partition);
         askedNanos.put(primary.replica.partition, now);
       }

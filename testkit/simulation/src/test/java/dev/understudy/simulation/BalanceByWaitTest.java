@@ -1,0 +1,112 @@
+package dev.understudy.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.emulator.Machine;
+import dev.understudy.marks.ExpectedToFail;
+import dev.understudy.protocol.Config;
+import dev.understudy.workload.report.Report;
+import dev.understudy.workload.scenario.Scenario;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** With {@code balance_by_wait}, primaries go where their calls would wait less. */
+class BalanceByWaitTest {
+  @Test
+  void aSlowNodeShedsItsPrimariesAndGetsThemBackOnceItIsQuick() {
+    try (BusyFleet fleet = new BusyFleet(1, 6, true)) {
+      fleet.story.node(0).slowWorkers(60_000_000);
+      fleet.story.run(ofSeconds(4));
+      assertTrue(fleet.led(0) <= BusyFleet.EVEN_SHARE / 2, fleet.led(0) + " are left");
+
+      fleet.story.node(0).slowWorkers(0);
+      fleet.story.await(() -> fleet.led(0) >= BusyFleet.EVEN_SHARE - 4);
+      assertTrue(fleet.longestWaitMillis(3) < 100);
+    }
+  }
+
+  @Test
+  void itDoesSoBesideALostZoneToo() {
+    try (BusyFleet fleet = new BusyFleet(1, 6, true)) {
+      fleet.loseZone(2);
+      fleet.story.run(ofSeconds(3));
+      long before = fleet.led(0);
+      fleet.story.node(0).slowWorkers(60_000_000);
+      fleet.story.run(ofSeconds(5));
+
+      assertTrue(fleet.led(0) <= before / 2, fleet.led(0) + " of " + before + " are left");
+    }
+  }
+
+  @Test
+  void noPrimaryStopsForAMoveWhileNoManagerLeads() {
+    try (BusyFleet fleet = new BusyFleet(1, 6, true)) {
+      List<Config> before = fleet.configs();
+      fleet.story.managers().forEach(Machine::pause);
+      fleet.story.node(0).slowWorkers(60_000_000);
+
+      assertTrue(fleet.longestWaitMillis(5) < 1000);
+      assertEquals(before, fleet.configs());
+    }
+  }
+
+  @Test
+  void aRestartedNodeGetsItsShareBesideADeadOne() {
+    try (BusyFleet fleet = new BusyFleet(1, 3, true)) {
+      fleet.loaded = false;
+      fleet.story.stop(0, Machine::kill);
+      fleet.story.run(ofSeconds(3));
+      fleet.story.stop(1, Machine::kill);
+      fleet.story.start(1);
+      fleet.story.await(() -> fleet.led(2) == 3 * BusyFleet.EVEN_SHARE);
+
+      fleet.story.await(() -> fleet.led(2) - fleet.led(1) <= 6);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rate = 700", "rate = 1020"})
+  void nothingMovesAmongNodesThatAreEquallyBusy(String load) {
+    assertEquals(0, run("users = 20_000; zipf = 0; " + load, true).number("reconfigurations"));
+  }
+
+  @Test
+  @ExpectedToFail(value = "near the peak, queues differ by chance", with = "expected: <0.0>")
+  void norAtTheirPeak() {
+    nothingMovesAmongNodesThatAreEquallyBusy("in_flight = 200");
+  }
+
+  @Test
+  void hotKeysThatShareANodeArePartedAndThenStay() {
+    String hot = "users = 3; zipf = 0; rate = 720";
+    Report parted = run(hot, true);
+
+    assertTrue(run(hot, false).number("write_p50_ms") > 500);
+    assertTrue(parted.number("write_p50_ms") < 50, parted.toText());
+    assertTrue(parted.number("reconfigurations") <= 6, parted.toText());
+  }
+
+  @Test
+  void aKeyThatMakesItsOwnQueueIsNotPassedRound() {
+    Report report = run("users = 1; rate = 40; duration = '30s'", "20ms", true);
+    assertEquals(0, report.number("reconfigurations"));
+  }
+
+  private static Report run(String load, boolean byWait) {
+    return run(load, "2500us", byWait);
+  }
+
+  private static Report run(String load, String call, boolean byWait) {
+    String text =
+        "[fleet]; nodes = 3; partitions = 60; [workload]; %s; [settings]; cpu_call = '%s';"
+            + " balance_by_wait = %b";
+    Scenario scenario = Scenario.parse(text.formatted(load, call, byWait).replace("; ", "\n"));
+    Report report = new Simulation(scenario, Subject.inbox(), 1).run().report();
+    assertEquals(List.of(), report.violations());
+    return report;
+  }
+}
