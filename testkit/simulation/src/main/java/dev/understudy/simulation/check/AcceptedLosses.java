@@ -189,6 +189,11 @@ final class AcceptedLosses {
     return history.stream().map(Applied::entry).toList();
   }
 
+  /** Those of them that the last recovery has to keep. */
+  List<Entry> salvageable() {
+    return history.stream().limit(accepted.salvageableIndex).map(Applied::entry).toList();
+  }
+
   /** How much of the history a log that ends with that entry is sure to share. */
   long sharedWith(EntryId end) {
     long index = Math.min(end.index(), history.size());

@@ -18,6 +18,8 @@ import dev.understudy.workload.check.Hints;
 import dev.understudy.workload.history.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -54,6 +56,9 @@ public final class Checkers {
 
   /** Empty unless an operator may recover partitions, because it keeps every entry. */
   private final List<AcceptedLosses> accepted = new ArrayList<>();
+
+  /** The same for the entries of streams, by their heads. */
+  private final Map<Integer, AcceptedLosses> acceptedOfStreams = new ConcurrentHashMap<>();
 
   private final List<RecoverableHistory> salvages = new ArrayList<>();
 
@@ -178,12 +183,20 @@ public final class Checkers {
 
   /** The same, where the recovery must also keep what was {@link #salvageable}. */
   public void onLossAccepted(int partition, long keptIndex, long salvageableIndex) {
-    accepted.get(partition).onAccepted(new AcceptedLosses.Offer(keptIndex, salvageableIndex));
+    acceptedOfLog(partition).onAccepted(new AcceptedLosses.Offer(keptIndex, salvageableIndex));
   }
 
   /** The last committed entry that can be had from those nodes' disks. */
   public long salvageable(int partition, IntPredicate nodes) {
-    return salvages.get(partition).reach(nodes, accepted.get(partition));
+    return salvages.get(streams.headOf(partition)).reach(nodes, acceptedOfLog(partition));
+  }
+
+  /** That of the log which holds the partition's entries. A dry run speaks of its indexes. */
+  private AcceptedLosses acceptedOfLog(int partition) {
+    return streams.isInOne(partition)
+        ? acceptedOfStreams.computeIfAbsent(
+            streams.headOf(partition), head -> new AcceptedLosses(head, verdicts))
+        : accepted.get(partition);
   }
 
   /** A member has given out its state. It may be one that has yet to hear of a recovery. */
@@ -200,7 +213,8 @@ public final class Checkers {
 
   /** Whether a recovery from that node, or from none, may lead back into a given-up history. */
   public boolean mayRevive(int partition, int source) {
-    return accepted.get(partition).hasGivenUp(copies.of(partition, source).lastTerm());
+    return acceptedOfLog(partition)
+        .hasGivenUp(copies.of(streams.headOf(partition), source).lastTerm());
   }
 
   /** The request as the history that survived a recovery knows it. */
@@ -233,7 +247,7 @@ public final class Checkers {
     if (before != null && before.forcedAt() != config.forcedAt()) {
       losses.onRecovered(partition);
       if (events != null) {
-        events.onRecovered(partition);
+        config.partitions().stream().forEach(events::onRecovered);
       }
       config
           .formers()
@@ -250,7 +264,37 @@ public final class Checkers {
       saved.requireOfMembers(config, primaries.lastCommit(partition));
     }
     if (!accepted.isEmpty()) {
-      accepted.get(partition).onConfigured(config, clock.getAsLong());
+      acceptedOfLog(partition).onConfigured(config, clock.getAsLong());
+      if (config.stream() != null && before != null && before.forcedAt() != config.forcedAt()) {
+        config.partitions().stream().forEach(each -> onRecoveredWithStream(each, config));
+      }
+    }
+  }
+
+  /** The partition must keep what it had logged in the entries that its stream must keep. */
+  private void onRecoveredWithStream(int partition, Config config) {
+    long index =
+        acceptedOfLog(partition).salvageable().stream()
+            .flatMap(entry -> entry.sections().stream())
+            .filter(section -> section.partition() == partition)
+            .mapToLong(section -> section.run().lastIndex())
+            .max()
+            .orElse(0);
+    accepted.get(partition).onAccepted(new AcceptedLosses.Offer(index, index));
+    accepted.get(partition).onConfigured(config, clock.getAsLong());
+  }
+
+  private void onStreamApplied(int node, int head, Application applied) {
+    Entry entry = applied.entry;
+    AcceptedLosses recovery = accepted.isEmpty() ? null : acceptedOfLog(head);
+    if (recovery != null && recovery.isGivenUp(entry)) {
+      return;
+    } else if (recovery != null && recovery.forksAt(entry)) {
+      streamReplicas.forgetFrom(head, entry.index());
+      recovery.fork(entry);
+    }
+    if (onLogApplied(streamReplicas, node, head, applied) && recovery != null) {
+      recovery.onFirstApplied(new AcceptedLosses.Applied(entry, applied.nanos, List.of()));
     }
   }
 
@@ -258,7 +302,7 @@ public final class Checkers {
     int partition = used.partition();
     saved.onCommitted(used, index, entryTerm);
     machines.onCommitted(used, index, nanos);
-    if (accepted.isEmpty() || !accepted.get(partition).hasGivenUp(entryTerm)) {
+    if (accepted.isEmpty() || !acceptedOfLog(partition).hasGivenUp(entryTerm)) {
       onSettled(used, index, entryTerm);
       primaries.onCommitted(node, used, index, entryTerm);
     }
@@ -522,7 +566,9 @@ public final class Checkers {
                   resultDigest));
         }
       }
-      stock(partition, recoverableHistory -> recoverableHistory.onApplied(node, entry.index()));
+      if (!streams.isInOne(partition)) {
+        stock(partition, recoverableHistory -> recoverableHistory.onApplied(node, entry.index()));
+      }
       Application applied =
           new Application(entry, executed, (int) stamp, results, machine.trueNanos());
       judge(partition, () -> Checkers.this.onApplied(node, partition, applied));
@@ -533,7 +579,8 @@ public final class Checkers {
       int head = streams.headOf(stream);
       int digest = digest(Entries.of(entry).bytes());
       Application applied = new Application(entry, List.of(), digest, 0, machine.trueNanos());
-      judge(head, () -> onLogApplied(streamReplicas, node, head, applied));
+      stock(head, recoverableHistory -> recoverableHistory.onApplied(node, entry.index()));
+      judge(head, () -> Checkers.this.onStreamApplied(node, head, applied));
     }
 
     private void stock(int partition, Consumer<RecoverableHistory> note) {

@@ -153,7 +153,11 @@ public final class RecoveryOperator {
   /** The checkers cannot follow a history that comes back after it was given up. */
   private void accept(Recovery offer, long salvageableIndex) {
     int partition = offer.partition();
-    if (!isBeyondHelp(partition) || processObserver.checkers.mayRevive(partition, offer.source())) {
+    if (config(partition).partitions().first() != partition) {
+      // Its stream is recovered as a whole, under its first partition.
+      return;
+    } else if (!isBeyondHelp(partition)
+        || processObserver.checkers.mayRevive(partition, offer.source())) {
       lookLater(partition);
       return;
     }
