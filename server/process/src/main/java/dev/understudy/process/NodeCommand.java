@@ -73,7 +73,14 @@ public final class NodeCommand implements Callable<Integer> {
   @Mixin private ServiceOptions service = new ServiceOptions();
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws Exception {
+    return prepare().call();
+  }
+
+  /**
+   * Its variables must end before the node runs, or they would keep the service's first classes.
+   */
+  private Callable<Integer> prepare() throws IOException {
     int id = Ranges.require("--id", server.id(), 0, NodeIds.MAX_MACHINE);
     Ranges.require("--rack", rack, 0, Rack.MAX_NUMBER);
     Ranges.require("--loops", loops, 1, NodeIds.MAX_LOOPS);
@@ -125,13 +132,14 @@ public final class NodeCommand implements Callable<Integer> {
 
     String description =
         new NodeStart(bound.implementation().getName(), new Settings(actual)).toText();
-    return new Server(new Identity(Rights.NODE, id), server, turnGapNanos)
-        .run(
-            "%s --loops %s --store %s"
-                .formatted(name, loops, onDisk ? StoreKind.DISK : StoreKind.MEMORY),
-            IntStream.range(0, loops).mapToObj(loop -> "loop-" + loop).toList(),
-            RuntimeOptions.DEFAULT_MAX_CONNECTIONS,
-            loop -> Program.of(options.get(loop), hosted, onDisk ? workers : 0, description));
+    return () ->
+        new Server(new Identity(Rights.NODE, id), server, turnGapNanos)
+            .run(
+                "%s --loops %s --store %s"
+                    .formatted(name, loops, onDisk ? StoreKind.DISK : StoreKind.MEMORY),
+                IntStream.range(0, loops).mapToObj(loop -> "loop-" + loop).toList(),
+                RuntimeOptions.DEFAULT_MAX_CONNECTIONS,
+                loop -> Program.of(options.get(loop), hosted, onDisk ? workers : 0, description));
   }
 
   /** A node that has data only warns, since that must always open. */

@@ -65,6 +65,7 @@ public final class CallHost {
   private long warnedNanos;
   private long reviewGrowthAtNanos;
   private int unwarned;
+  private int knownGeneration;
 
   public CallHost(Host host, WorkQueue queue, long tableSeed) {
     this.host = host;
@@ -74,6 +75,17 @@ public final class CallHost {
     reloads = host.service().reloads();
     queue.whenHeapFills(this::onHeapFilling);
     queue.whenOthersFillHeap(this::renewInstances);
+    queue.atEachTick(this::freeRetiredClasses);
+  }
+
+  /** Each partition or worker that gets no call would keep another generation's static fields. */
+  private void freeRetiredClasses() {
+    int generation = reloads.generation();
+    if (generation != knownGeneration) {
+      knownGeneration = generation;
+      running.forEach(StoreCalls::forgetRetiredInstance);
+      queue.add(() -> seat = new Instance.Seat());
+    }
   }
 
   /** A service's fields are only a cache, so they can be let go at any time. */

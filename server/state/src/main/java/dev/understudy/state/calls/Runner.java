@@ -194,10 +194,14 @@ final class Runner {
 
   /** The same between two calls, when one in retired classes can be replaced. */
   Instance instanceForCall(PartitionMachine machine) {
+    forgetRetiredInstance();
+    return instance(machine);
+  }
+
+  void forgetRetiredInstance() {
     if (instance != null && instance.isRetired()) {
       forgetInstance();
     }
-    return instance(machine);
   }
 
   /** A group's rows as the next call would read them. */

@@ -294,6 +294,10 @@ public final class StoreCalls {
     shared.queue.add(track, runner()::forgetInstance);
   }
 
+  void forgetRetiredInstance() {
+    shared.queue.add(track, runner()::forgetRetiredInstance);
+  }
+
   private void dismissRunner() {
     if (saves != null) {
       saves.end();

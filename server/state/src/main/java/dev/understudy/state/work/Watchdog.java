@@ -64,6 +64,7 @@ final class Watchdog {
 
   final HeapWatch heap = new HeapWatch();
   final HeapWatch heapWhileIdle = new HeapWatch();
+  Runnable tickListener = () -> {};
 
   private final Environment env;
   private final WorkQueue queue;
@@ -200,6 +201,7 @@ final class Watchdog {
 
   private void onTick() {
     ticking = false;
+    tickListener.run();
     watchWorker();
     double heapShare = weighHeap();
     aside.forEach(call -> watch(call, heapShare));
@@ -218,6 +220,7 @@ final class Watchdog {
 
   private void onIdleTick() {
     if (!ticking) {
+      tickListener.run();
       heapWhileIdle.onSample(env.heapShare());
     }
     env.schedule(IDLE_TICK_NANOS, this::onIdleTick);

@@ -300,6 +300,11 @@ public final class WorkQueue {
     watchdog.heapWhileIdle.listener = percent -> listener.run();
   }
 
+  /** The listener runs on the loop, at least each second once a real node has run a call. */
+  public void atEachTick(Runnable listener) {
+    watchdog.tickListener = listener;
+  }
+
   boolean hasCalls() {
     return busyTracks > 0;
   }
