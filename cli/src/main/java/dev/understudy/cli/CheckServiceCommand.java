@@ -64,10 +64,19 @@ final class CheckServiceCommand implements Callable<Integer> {
             "Do not check the stored states, as when `check-service` has passed for this jar and release.")
     private boolean isSkipped;
 
+    private boolean hasPassed;
+
+    /** Partitions that do not serve cannot be checked, and may need the nodes that start here. */
+    void checkStatesIfServing(LocalCluster cluster, Operations operations) throws IOException {
+      if (Operations.isUp(operations.status())) {
+        checkStates(cluster);
+      }
+    }
+
     /** The partitions must be serving. Code that this release already runs is not checked again. */
     void checkStates(LocalCluster cluster) throws IOException {
       ServiceOptions service = cluster.service();
-      if (isSkipped || !savesStates(service)) {
+      if (isSkipped || hasPassed || !savesStates(service)) {
         return;
       }
       Security security = cluster.security(Rights.OPERATOR);
@@ -82,6 +91,7 @@ final class CheckServiceCommand implements Callable<Integer> {
           System.err.println(check(partitions, service));
         }
       }
+      hasPassed = true;
     }
   }
 

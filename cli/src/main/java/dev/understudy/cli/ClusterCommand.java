@@ -81,6 +81,9 @@ final class ClusterCommand {
       if (cluster.shouldAnswer()) {
         // It also fails if they cannot work with this release, which would convert a node's files.
         cluster.checkService(operations);
+        if (cluster.hasStoppedNode()) {
+          check.checkStatesIfServing(cluster, operations);
+        }
       }
       // Waiting for a whole cluster here would make this machine miss its rack's turn.
       Predicate<Status> mayGoOn = byRack ? status -> true : ClusterCommand::canSpareOne;

@@ -121,10 +121,9 @@ final class ClusterUpCommand implements Callable<Integer> {
         Operations operations = cluster.operations()) {
       if (existed && cluster.shouldAnswer() && cluster.changesService()) {
         cluster.checkService(operations);
-        // Partitions that do not serve cannot be checked, and may need the nodes that start here.
-        if (Operations.isUp(operations.status())) {
-          check.checkStates(cluster);
-        }
+        check.checkStatesIfServing(cluster, operations);
+      } else if (existed && cluster.shouldAnswer() && cluster.hasStoppedNode()) {
+        check.checkStatesIfServing(cluster, operations);
       }
       List<LocalProcess> started = cluster.start(cluster.processes());
       System.err.printf(

@@ -99,6 +99,25 @@ class CheckServiceTest {
   }
 
   @Test
+  void norIsOneStartedThatIsDown() throws Exception {
+    Object[] first = version("", "KeyState", SOUND);
+    cluster = new OneNode(scratch, "cluster", 3).withReplicas(3);
+    cluster.up(first).run("call", "add", "ann", 500).exits(0);
+    cluster.kill("node:2");
+    cluster.run("call", "add", "ann", 1).exits(0);
+    String started = Files.readString(cluster.directory.resolve("cluster.json"));
+    Files.copy(
+        classOf(version("", "KeyState", CAPPING)),
+        classOf(first),
+        StandardCopyOption.REPLACE_EXISTING);
+
+    Run.start(scratch, "cluster", "restart", "--dir", cluster.directory).refuses(1, ANN);
+    cluster.starting().refuses(1, ANN);
+
+    assertEquals(started, Files.readString(cluster.directory.resolve("cluster.json")));
+  }
+
+  @Test
   void norIsASource() throws Exception {
     cluster.up(version("", "KeyState", SOUND)).run("call", "add", "ann", 500).exits(0);
     standby.up(version("", "KeyState", CAPPING)).run("standby", "--of", cluster.address()).exits(0);

@@ -15,6 +15,7 @@ final class OneNode {
   final Path directory;
   private final Path scratch;
   private final int nodes;
+  private int replicas = 1;
   private int partitions = 2;
   private String address = "";
 
@@ -31,6 +32,11 @@ final class OneNode {
 
   OneNode withPartitions(int count) {
     partitions = count;
+    return this;
+  }
+
+  OneNode withReplicas(int count) {
+    replicas = count;
     return this;
   }
 
@@ -57,7 +63,7 @@ final class OneNode {
   Run starting(Object... options) throws IOException {
     List<Object> all = new ArrayList<>(List.of("cluster", "up", "--dir", directory, "--small"));
     all.addAll(
-        List.of("--nodes=" + nodes, "--managers=1", "--replicas=1", "--partitions=" + partitions));
+        List.of("--nodes=" + nodes, "--managers=1", "--replicas=" + replicas, "--partitions=" + partitions));
     all.addAll(List.of(options));
     return Run.start(scratch, all.toArray());
   }

@@ -23,6 +23,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import dev.understudy.process.support.Waiting;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,12 +85,19 @@ public final class StoredStates {
 
   private static Judge judgeWith(Service code) {
     return (states, partition) -> {
-      try {
-        states.forEach(state -> Saving.rehearseWrite(code, state));
-        return null;
-      } catch (RuntimeException | Error dropped) {
-        return "a write " + Invocation.describe(dropped);
+      Runnable writes = () -> states.forEach(state -> Saving.rehearseWrite(code, state));
+      long seconds = Partitions.USUAL_PATIENCE.toSeconds();
+      Throwable dropped =
+          Waiting.inBackground("check", Executors.callable(writes))
+              .orTimeout(seconds, TimeUnit.SECONDS)
+              .handle((none, failure) -> failure)
+              .join();
+      if (dropped instanceof TimeoutException) {
+        throw new Failure(
+            "the service's load or save has not ended after %d s, in partition %d"
+                .formatted(seconds, partition));
       }
+      return dropped == null ? null : "a write " + Invocation.describe(dropped);
     };
   }
 

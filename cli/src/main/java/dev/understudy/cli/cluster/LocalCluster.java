@@ -141,6 +141,11 @@ public final class LocalCluster implements AutoCloseable {
         && (running == managers.size() || 2 * running > shape().managers());
   }
 
+  /** Whether a start would bring up a node, with this release and the present jar. */
+  public boolean hasStoppedNode() {
+    return processes().stream().anyMatch(each -> each.isNode() && !each.isRunning());
+  }
+
   /** Whether the plan has other options for the service than are on record. */
   public synchronized boolean changesService() throws IOException {
     return !ClusterFile.read(root).launch().service().equals(file.launch().service());
