@@ -22,7 +22,7 @@ A *log keeper* runs a node's own log, links, session and backup role, over a sta
 | Rule | Why |
 |---|---|
 | It is named only where a write waits. | A node that is cut off has thousands of idle partitions. None of them should cost a manager anything, or come to need its disk. |
-| A node that can stand in replaces it at once, even without the state. | A manager's room is small, and a copy can take long. |
+| A node that can stand in replaces it at once, even without the state, unless that is a former. | A manager's room is small, and a copy can take long. |
 | One that returns catches up, and never starts anew. | Its entries may be the only second copy of those writes. A keeper that never held the partition is preferred, since it has nothing to catch up on. |
 | It deletes its log once two nodes have the state, and not only when the partition is whole. | With two nodes left for weeks, the room must be free for the next failure. |
 | It does not count on the primary's host, also after a takeover by the node on its own. | That would be one disk. A cluster whose nodes all share a host is a trial, where processes stand for machines. |
@@ -39,5 +39,7 @@ A *log keeper* runs a node's own log, links, session and backup role, over a sta
 ## What it costs
 
 A log keeper is a witness. If its disk goes while the managers are rebuilt or restored, the partition waits for `recover`, which then loses nothing. Before, the one node went on unasked. We did not add an exception: a former may have taken over through that keeper, and a rebuild has no proof that the last node's disk is not an old image.
+
+The model gives the primary an endless log. A real one is trimmed, which [lost writes](bugs/returning-stand-in-erases-its-log.md) until the last node kept all of it.
 
 Below feature level 3 a partition still goes on alone, since older nodes cannot follow a log keeper. The tests of that state now run at level 2.

@@ -673,3 +673,21 @@ Judged by reading the differences, up to 3b826f8c, by one that wrote none of the
 | `ReloadingServiceTest`, `LeashedLoaderTest`, `bad-method-restarts-nodes-for-ever` | Calls go through a real worker, and one call fewer may be lost. The script needs another initialiser that runs only once, since an MBean now can be registered again. |
 | `WithdrawnMethodTest` lost seven tests, and `InheritedVersionsTest` one | They tested which versions were exempt from the check. None is now, and the last had become a duplicate. |
 | `StandbyClaimsTest` expects paused timers where it expected a warning, and a cursor without a gap where it expected a wait | Each tests the harm itself. `TwoRegions.force` never pauses timers, so only `PausedTimersTest` covers the command's own choice. |
+
+## A review of the changes for the log keepers
+
+Judged by reading 42e7dbce and 4643b5b8, by one that wrote neither. The only later change to the tests of `save` and `load` adds a case to `CheckServiceTest`.
+
+| Change | Verdict |
+|---|---|
+| `StandInsInTurnTest.recoverKeepsTheLogOfOneThatWasDropped` moved to level 2 | **Looser, and mended.** Nothing ran that story at level 3. It now runs at both, and at 3 demands the third write too, with no operator. |
+| `writingAManagerOffEndsNoWaitForANode`, `aColdImageIsNotBelievedThough…` and both `aWitnessIsHeard…` moved to level 2 | **Looser, because a promise is narrower,** and declared. At level 3 those stories end in `recover`, and only `afterImagesOfAllManagersRecoverKeepsEveryWrite` follows them there. |
+| Four other stories moved to level 2 | **Right.** Each needs a partition with one member, which level 3 has only in a cluster of one machine. |
+| `alone()` and `TAKEN` became `restsOnOneNode` or `hasLogKeeper`, and the warning has new words | **As strict.** Each denial covers both states, each demand names the keeper, and no limit changes. |
+| `stand-in-without-the-state` and two tests in `StandInTest` replace an open script and a marked test | **Narrower, and right.** The old ones demanded a write whose older state was on no disk. The new ones demand every write where a copy is left, and a named loss where none is. |
+| `GivenUpTest` and `recover-erases-a-sound-history` also take the kept log away. `RebuildTest` wipes only nodes. | **As strict.** There would otherwise be nothing to give up. |
+| `TwoMachines`, `Retention`, `Copies` | **Stricter,** but for a keeper's release at two copies, which is the rule. `TwoMachines` skips the wait of a configuration without a primary, which commits nothing. `Retention.onReset` watches only keepers, so it missed [a node's reset](bugs/returning-stand-in-erases-its-log.md). |
+| `BackInTime.awaitsTheCopyOfAFormer` | **A new excuse,** for a keeper that stays while a former copies. The manual said that any node replaces it, and now says otherwise. Writes can be refused during that copy, if the keeper is full. |
+| `DiskHarms` spares a keeper's disk as it does a node's. `Alarms` lets a manager report damage. | **As strict.** Both apply the nodes' rules. |
+
+Since the last node keeps its whole log, three stories first leave its disk short of room, so that it still trims: `theCopyTakesThePlaceOfWhatWasShelvedEachTime`, `oneWhoseLogHasMovedOnSetsItsStateAside` and `aFormerThatIsStillCopyingLosesNoWriteEither`. Their assertions stay. This note is by that change's author.

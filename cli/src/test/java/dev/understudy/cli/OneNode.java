@@ -63,7 +63,11 @@ final class OneNode {
   Run starting(Object... options) throws IOException {
     List<Object> all = new ArrayList<>(List.of("cluster", "up", "--dir", directory, "--small"));
     all.addAll(
-        List.of("--nodes=" + nodes, "--managers=1", "--replicas=" + replicas, "--partitions=" + partitions));
+        List.of(
+            "--nodes=" + nodes,
+            "--managers=1",
+            "--replicas=" + replicas,
+            "--partitions=" + partitions));
     all.addAll(List.of(options));
     return Run.start(scratch, all.toArray());
   }

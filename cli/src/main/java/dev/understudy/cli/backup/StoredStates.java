@@ -3,6 +3,7 @@ package dev.understudy.cli.backup;
 import dev.understudy.api.ServiceException;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.process.support.Json;
+import dev.understudy.process.support.Waiting;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.Service;
 import dev.understudy.service.call.CallPeek;
@@ -26,7 +27,6 @@ import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import dev.understudy.process.support.Waiting;
 import org.jspecify.annotations.Nullable;
 
 /**

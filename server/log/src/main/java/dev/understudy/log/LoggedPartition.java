@@ -44,6 +44,7 @@ final class LoggedPartition implements PartitionLog {
   private long checkpointedIndex;
 
   private long retainedAfter = Long.MAX_VALUE;
+  boolean keepsAll;
   private long heldAfter = Long.MAX_VALUE;
   private long heldInCacheAfter = Long.MAX_VALUE;
 
@@ -308,6 +309,11 @@ final class LoggedPartition implements PartitionLog {
   }
 
   @Override
+  public void keepAll(boolean isWanted) {
+    keepsAll = isWanted;
+  }
+
+  @Override
   public void holdForReaders(long index, long cachedAfter) {
     heldAfter = index;
     heldInCacheAfter = cachedAfter;
@@ -361,6 +367,7 @@ final class LoggedPartition implements PartitionLog {
     }
     checkpointedIndex = 0;
     retainedAfter = Long.MAX_VALUE;
+    keepsAll = false;
     checkpointCost = 0;
   }
 

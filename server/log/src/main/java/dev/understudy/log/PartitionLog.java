@@ -121,8 +121,14 @@ public interface PartitionLog {
   void retainAfter(long index);
 
   /**
-   * The same for readers from outside the cluster. The entries after the second index also stay in
-   * memory, while the cache has room.
+   * Asks to drop no entry at all, even beyond the log's size limit. It is honoured while the log
+   * takes no more than its share of the disk.
+   */
+  void keepAll(boolean isWanted);
+
+  /**
+   * As {@link #retainAfter}, for readers from outside the cluster. The entries after the second
+   * index also stay in memory, while the cache has room.
    */
   void holdForReaders(long index, long cachedAfter);
 

@@ -43,6 +43,9 @@ final class Trimmer {
   /** Those that were given, or less where the disk is short of space. */
   private LogSettings settings;
 
+  /** The log's share of the disk. */
+  private long roomBytes = Long.MAX_VALUE;
+
   private @Nullable Timer timer;
   private boolean soon;
   private boolean reviewing;
@@ -82,6 +85,7 @@ final class Trimmer {
     if (log.segments.count() > 1 && leavesTail()) {
       log.all().forEach(partition -> partition.retainAfter(Long.MAX_VALUE));
       log.all().forEach(partition -> partition.holdForReaders(Long.MAX_VALUE, Long.MAX_VALUE));
+      roomBytes = 0;
       log.segments.keepNoSurplus();
       // Writes are using up the room that the manifest needs.
       reviewAfter(0);
@@ -94,6 +98,7 @@ final class Trimmer {
   }
 
   void limitTo(long bytes) {
+    roomBytes = bytes;
     settings = given.within(bytes);
     log.segments.limitRetiredTo(bytes / RETIRED_SHARE);
     if (settings.limitBytes() < given.limitBytes() && isOverLimit()) {
@@ -170,6 +175,9 @@ final class Trimmer {
 
   /** The entries after this index must stay. */
   private long floor(LoggedPartition partition) {
+    if (partition.keepsAll && log.segments.liveBytes() <= roomBytes) {
+      return partition.baseIndex();
+    }
     return keepsNothingForOthers ? partition.checkpointedIndex() : partition.unneededIndex();
   }
 
@@ -361,7 +369,9 @@ final class Trimmer {
           && (nearLimit || bytesAfter(partition, checkpointed) >= 2 * partition.checkpointCost)) {
         due.add(partition);
       }
-      if (cheap || partition.unansweredAsks >= asksBeforeCarrying) {
+      // No checkpoint would free such a partition's entries, so it counts as having been asked.
+      int asks = partition.keepsAll ? ASKS_BEFORE_CARRYING : partition.unansweredAsks;
+      if (cheap || asks >= asksBeforeCarrying) {
         carry(partition, oldestEnd);
       }
     }

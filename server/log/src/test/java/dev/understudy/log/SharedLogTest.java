@@ -139,6 +139,21 @@ class SharedLogTest {
   }
 
   @Test
+  void oneThatKeepsAllIsCarriedForwardWhileTheDiskHasRoom() {
+    host.partition(1).keepAll(true);
+    load(1, 10);
+    host.partition(1).checkpointed(200);
+
+    long largest = load(0, 4000);
+    assertEquals(200, host.verify(1));
+    assertTrue(largest < 3 << 20, "grew to " + largest);
+
+    host.log().fitBeside(0);
+    load(0, 2000);
+    assertEquals(200, host.partition(1).baseIndex());
+  }
+
+  @Test
   void theyGoWhenTheDiskHasNoMoreRoom() {
     host.partition(0).retainAfter(0);
     load(0, 500);

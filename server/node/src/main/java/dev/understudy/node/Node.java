@@ -19,6 +19,7 @@ import dev.understudy.node.readers.ReaderHolds;
 import dev.understudy.node.replica.Replicas;
 import dev.understudy.node.replica.admission.HeapBudget;
 import dev.understudy.node.replica.due.DueQueue;
+import dev.understudy.node.replica.protocol.Replica;
 import dev.understudy.node.session.ManagerSession;
 import dev.understudy.node.session.Managers;
 import dev.understudy.node.session.StartNotice;
@@ -104,6 +105,7 @@ public final class Node {
         observer,
         log -> {
           openLog = log;
+          log.partitions().forEach(each -> Replica.keepEntriesForStandIns(log.partition(each)));
           Switchboard switchboard = new Switchboard(env, log.cluster(), log.self());
           level.applyTo(switchboard);
           NodeStates.open(

@@ -129,6 +129,9 @@ class GivenUpTest {
     backups.forEach(node -> story.stop(node, Machine::kill));
     story.client.append(LOST);
     fill(story, laterWrites);
+    if (laterWrites > 0) {
+      story.runOutOfRoom();
+    }
     story.cluster.node(story.logKeeper()).hold(Machine::kill);
     story.stop(primary, Machine::kill);
     backups.forEach(story::start);

@@ -118,6 +118,35 @@ class LogKeeperTest {
     }
   }
 
+  /** From the third turn on, each has missed more than {@code log_bytes}. */
+  @Test
+  void oneThatHasHadItsTurnCanTakeAnother() {
+    try (Story story = Story.withSmallLog(1, "memory", "2KB", "settings.log_bytes", "8KB")) {
+      leaveOneNode(story);
+      for (int turn = 0; turn < 3; turn++) {
+        Host manager = story.cluster.node(story.logKeeper());
+        manager.hold(Machine::kill);
+        turnTheLogOver(story);
+        manager.release();
+        story.run(ofSeconds(6));
+      }
+    }
+  }
+
+  @Test
+  void itLeavesANearlyFullDiskToItsManager() {
+    try (Story story = new Story(1)) {
+      story.managers().forEach(manager -> manager.drive().resize(1 << 20));
+      List<Integer> absent = story.backups();
+      absent.forEach(backup -> story.stop(backup, Machine::kill));
+      StoryClient.Pending write = story.client.sendAppend("x".repeat(2 << 20));
+      story.run(ofSeconds(20));
+      story.managers().forEach(manager -> assertTrue(manager.drive().takeFullest() < 0.5));
+      story.start(absent.get(0));
+      assertEquals(1L, write.result());
+    }
+  }
+
   @Test
   void anOldImageOfItsDiskIsNotBelieved() {
     try (Story story = new Story(1)) {
@@ -247,10 +276,9 @@ class LogKeeperTest {
             1, "memory", "2KB", "settings.log_bytes", "8KB", "fleet.ballast", "20GB")) {
       int former = leaveOneNode(story).get(0);
       int last = story.primary();
-      for (int write = 0; write < 50; write++) {
-        story.client.append("x".repeat(1000));
-        story.run(ofMillis(100));
-      }
+      // The log that it would keep for the former outgrows its share of this disk.
+      story.node(last).drive().resize(300_000);
+      turnTheLogOver(story);
       story.start(former);
       story.await(() -> story.world.coverage().counts().containsKey("a replica shelves its state"));
       story.run(ofSeconds(5));
@@ -353,6 +381,14 @@ class LogKeeperTest {
       story.client.append("on one disk");
       assertTrue(story.config().alone());
       new StoryOperator(story).awaitAdvice("1 partitions save writes on ONE disk");
+    }
+  }
+
+  /** Writes several times what a log of 8 KB holds. */
+  static void turnTheLogOver(Story story) {
+    for (int write = 0; write < 50; write++) {
+      story.client.append("x".repeat(1000));
+      story.run(ofMillis(100));
     }
   }
 

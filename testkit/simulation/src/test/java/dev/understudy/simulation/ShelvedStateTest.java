@@ -92,6 +92,7 @@ class ShelvedStateTest {
       saveOnAll(story);
       for (int copies = 1; copies <= 2; copies++) {
         leaveBehind(story, former);
+        story.runOutOfRoom();
         story.start(former);
         story.awaitWhole(2);
         assertEquals(copies, story.count(copyReceived()));

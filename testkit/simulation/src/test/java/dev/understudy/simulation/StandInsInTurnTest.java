@@ -9,14 +9,15 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only the primary's disk is lost, so every write is still on a disk that acknowledged it. */
 class StandInsInTurnTest {
-  @Test
-  void recoverKeepsTheLogOfOneThatWasDropped() {
-    try (Story story =
-        Story.withoutLogKeepers(
-            1, "fleet.nodes", 3, "fleet.replicas", 2, "fleet.ballast", "20GB")) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoverKeepsTheLogOfOneThatWasDropped(boolean hasLogKeepers) {
+    Object[] fleet = {"fleet.nodes", 3, "fleet.replicas", 2, "fleet.ballast", "20GB"};
+    try (Story story = hasLogKeepers ? new Story(1, fleet) : Story.withoutLogKeepers(1, fleet)) {
       int primary = story.primary();
       int former = story.backups().get(0);
       story.client.append("on both members");
@@ -29,10 +30,76 @@ class StandInsInTurnTest {
       story.wipe(primary);
       List.of(primary, former, standIn).forEach(story::start);
 
-      new StoryOperator(story).recover();
+      List<String> kept = new ArrayList<>(List.of("on both members", "on the stand-in"));
+      if (hasLogKeepers) {
+        kept.add("alone");
+      } else {
+        new StoryOperator(story).recover();
+      }
 
-      assertEquals(List.of("on both members", "on the stand-in"), story.client.bodies());
+      assertEquals(kept, story.client.bodies());
     }
+  }
+
+  /** It has missed more than {@code log_bytes}, and its copy takes longer than the disk lasts. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneThatReturnsLateKeepsItsLog(boolean restartsThePrimary) {
+    try (Story story = withShortLog()) {
+      int primary = story.primary();
+      int former = story.backups().get(0);
+      story.client.append("on both members");
+      story.stop(former, Machine::kill);
+      story.client.append("on the stand-in");
+      int standIn = story.standIn();
+      story.stop(standIn, Machine::kill);
+      LogKeeperTest.turnTheLogOver(story);
+      if (restartsThePrimary) {
+        story.stop(primary, Machine::kill);
+        story.start(primary);
+        story.run(Duration.ofSeconds(5));
+      }
+      story.start(standIn);
+      story.run(Duration.ofSeconds(5));
+
+      assertAllSurviveThePrimary(story, former);
+    }
+  }
+
+  @Test
+  void soDoesAFormerThatReturnsInItsPlace() {
+    try (Story story = withShortLog()) {
+      int former = story.backups().get(0);
+      story.client.append("on both members");
+      story.stop(former, Machine::kill);
+      LogKeeperTest.turnTheLogOver(story);
+      int standIn = story.standIn();
+      story.stop(standIn, Machine::kill);
+      story.start(former);
+      story.client.append("on the former");
+
+      assertAllSurviveThePrimary(story, standIn);
+    }
+  }
+
+  private static Story withShortLog() {
+    return Story.withSmallLog(
+        1,
+        "memory",
+        "2KB",
+        "settings.log_bytes",
+        "8KB",
+        "fleet.replicas",
+        2,
+        "fleet.ballast",
+        "20GB");
+  }
+
+  private static void assertAllSurviveThePrimary(Story story, int returning) {
+    List<String> all = story.client.bodies();
+    story.wipe(story.primary());
+    story.start(returning);
+    assertEquals(all, story.client.bodies());
   }
 
   @Test

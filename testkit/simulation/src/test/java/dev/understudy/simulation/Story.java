@@ -185,6 +185,20 @@ final class Story implements AutoCloseable {
     stop(node, machine -> machine.rollback(image));
   }
 
+  /** Has a write find the primary's disk full for a moment, so that it keeps no log for others. */
+  void runOutOfRoom() {
+    Drive drive = node(primary()).drive();
+    drive.fill(true);
+    List<StoryClient.Pending> writes = new ArrayList<>();
+    do {
+      writes.add(client.sendAppend("x".repeat(1000)));
+      run(Duration.ofMillis(100));
+    } while (writes.get(writes.size() - 1).outcome != null);
+    drive.fill(false);
+    writes.forEach(StoryClient.Pending::result);
+    run(Duration.ofSeconds(1));
+  }
+
   Drive.Snapshot image(int node) {
     return node(node).drive().snapshot();
   }

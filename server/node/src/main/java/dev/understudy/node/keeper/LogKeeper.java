@@ -45,6 +45,9 @@ public final class LogKeeper implements Managers.Listener, NodeLog.Listener {
   /** The least there is, which also bounds what a sync of the manager's own can wait behind. */
   private static final HeapBudget BUDGET = new HeapBudget(HeapBudget.LEAST_SHARE_BYTES);
 
+  /** Room for what arrives before it can refuse, and for the file that takes that. */
+  private static final long RESERVE_BYTES = 2 * BUDGET.fullLogBytes();
+
   private static final int SEGMENTS_IN_A_FULL_LOG = 64;
   private static final long SPACE_PERIOD_NANOS = 200_000_000L;
 
@@ -56,7 +59,10 @@ public final class LogKeeper implements Managers.Listener, NodeLog.Listener {
   private @Nullable Replicas replicas;
   private @Nullable NodeLog log;
   private boolean wasFull;
-  private @Nullable Space space;
+
+  /** What its log took and the disk had free together, when that was last measured. */
+  private long roomBytes;
+
   private long spaceDueNanos;
 
   /**
@@ -92,7 +98,6 @@ public final class LogKeeper implements Managers.Listener, NodeLog.Listener {
     this.env = env;
     this.options = options;
     bootNanos = env.nanos();
-    spaceDueNanos = bootNanos;
     level = new StoredLevel(env);
   }
 
@@ -140,22 +145,31 @@ public final class LogKeeper implements Managers.Listener, NodeLog.Listener {
   /** It leaves the manager at least as much of the disk as it takes itself. */
   private DiskUse diskUse() {
     long usedBytes = parts().log().sizeBytes();
-    long freeBytes = space == null ? 2 * options.limitBytes() : space.freeBytes();
-    long mostBytes = Math.min(options.limitBytes(), (usedBytes + freeBytes) / 2);
+    long freeBytes = Math.max(0, roomBytes - usedBytes);
+    long mostBytes = Math.min(options.limitBytes(), Math.max(0, roomBytes - RESERVE_BYTES) / 2);
     Room room = usedBytes < mostBytes ? Room.ENOUGH : Room.FULL;
     return new DiskUse(room, usedBytes, freeBytes, 0, mostBytes, 0, 0, List.of());
+  }
+
+  private void measureSpace() {
+    spaceDueNanos = env.nanos() + SPACE_PERIOD_NANOS;
+    Space space = env.disk().space();
+    roomBytes =
+        space == null
+            ? 2 * options.limitBytes() + RESERVE_BYTES
+            : parts().log().sizeBytes() + space.freeBytes();
+    // Files that wait for reuse count towards the bound too.
+    DiskUse use = diskUse();
+    parts().log().fitBeside(Math.max(0, use.capacityBytes() - use.usedBytes()));
   }
 
   private void onTick() {
     env.schedule(options.timing().tickNanos(), this::onTick);
     parts().clock().onTick(options.timing().tickNanos());
-    DiskUse use = diskUse();
     if (env.nanos() >= spaceDueNanos) {
-      spaceDueNanos = env.nanos() + SPACE_PERIOD_NANOS;
-      space = env.disk().space();
-      // Files that wait for reuse count towards the bound too.
-      parts().log().fitBeside(Math.max(0, use.capacityBytes() - use.usedBytes()));
+      measureSpace();
     }
+    DiskUse use = diskUse();
     boolean isFull = use.room() == Room.FULL;
     if (isFull != wasFull) {
       wasFull = isFull;
@@ -173,6 +187,7 @@ public final class LogKeeper implements Managers.Listener, NodeLog.Listener {
     parts().log().onRegistered();
     parts().clock().onTick(options.timing().tickNanos());
     replicas = new Replicas(parts(), BUDGET, bootNanos, version, provenBoots, partition -> {});
+    measureSpace();
     replicas.assign(configs);
     env.schedule(0, this::onTick);
   }

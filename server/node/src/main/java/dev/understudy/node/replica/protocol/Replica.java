@@ -72,7 +72,7 @@ public final class Replica extends Warmable {
     state = node.stateOf(partition);
     aligner = new LogAligner(this);
     applier = new Applier(this);
-    commitIndex = Math.max(log.baseIndex(), state.exists() ? state.appliedIndex() : 0);
+    commitIndex = Math.max(log.baseIndex(), state.exists() ? state.reachedIndex() : 0);
   }
 
   @Override
@@ -253,7 +253,21 @@ public final class Replica extends Warmable {
         : complete && !hasState();
   }
 
+  /**
+   * While one disk has the state, the second copy of each write is in a stand-in's log. One that
+   * returns would have to give that log up if it could not catch up from this one (rule 7).
+   */
+  private static void keepEntriesForStandIns(PartitionLog log, @Nullable Config config) {
+    log.keepAll(config != null && config.savesOneCopy() && !config.alone());
+  }
+
+  /** The same at a start, when the log may be trimmed before any manager has been heard. */
+  public static void keepEntriesForStandIns(PartitionLog log) {
+    keepEntriesForStandIns(log, StoredConfig.in(log.note()));
+  }
+
   private void updateRetention() {
+    keepEntriesForStandIns(log, config);
     boolean whole =
         config.formers().isEmpty() && config.learners().isEmpty() && config.filling().isEmpty();
     if (retaining == whole) {
@@ -489,7 +503,7 @@ public final class Replica extends Warmable {
   /** Stored data turned out to be bad, so nothing that this replica said before counts. */
   public void onDamaged() {
     node.parts.env().reached("replica damaged while running");
-    if (state.exists() && state.appliedIndex() > log.lastIndex()) {
+    if (state.exists() && state.reachedIndex() > log.lastIndex()) {
       state.discard();
     }
     aligner.forgetCopy();
