@@ -53,7 +53,7 @@ final class StreamHistory {
       PARTITIONS.stream()
           .filter(partition -> partition != IDLE && random.nextInt(partition) < 2)
           .forEach(partition -> sections.add(run(partition, 1 + random.nextInt(5))));
-      long index = entries.size() + 1;
+      long index = entries.size() + 1L;
       entries.add(
           sections.isEmpty()
               ? Entry.opening(term, index, 0, 1000)
