@@ -101,7 +101,8 @@ regrouping  (parent:var end-term:var end-index:var)... (child:var partitions)...
 
 Partitions are flushed at different times, so a stream's stored state has a *low* position, through which all are stored, and a *high* one, beyond which none is.
 The low one is what `Applier` and the log's trimming know as the state's. A replay skips the sections that a partition has. Wherever the protocol asks whether a state holds anything *beyond* an index, it must ask the high one.
-A log that does not hold the low position is reset to it, and the state counts again once the commit point has passed the high one, as a copy that outran its log does today.
+A state whose log does not hold the high position is *torn*, and is shelved until a copy replaces it. `recover` can go on from it: what its partitions have beyond the log then stays, and the other members find that their sections do not fit, and copy those partitions.
+I first meant a torn state to count again once the commit point had passed the high position. But every question of the protocol would then have had a third answer, to spare a learner one copy after a power loss.
 
 | Option | Why not |
 |---|---|
@@ -131,12 +132,12 @@ A chain of pointers from each section to the partition's previous one would keep
 |---|---|
 | A slow call or a cold read | It parks its partition's track, as today. The stream never hears of a write before it has run. Sections wait on the track, and the stream's applying goes on. |
 | A hot key | `Admission.Allowance` and the 200 ms of its own queue stay with the partition. A stream that it makes heavy is divided until the partition is alone. |
-| A state that has stopped, or is damaged | The partition *falls behind*: its sections are passed over, and the stream's low position stays where it was. A second `Applier` reads them back for all such partitions. The member acks `LOG_ONLY`, and copies that one partition from any peer. It installs the copy once its own commit point has passed the source's position. |
+| A state that has stopped, or is damaged | The partition *falls behind*: its sections are passed over, and the stream's low position stays where it was. One pass reads them back for all such partitions. The member acks `LOG_ONLY`, and copies that one partition from any peer. It installs the copy once its own commit point has passed the source's position. |
 | The same on the primary | It hands the stream to a whole member. If there is none, only that partition refuses calls. |
 | Damage on every member | The partition is divided out, so that the rest can be trimmed and copied. Today's rules then apply to it. |
 | A saturated worker | The stream waits. That already holds back all writes of the node. |
 
-Keeping a behind partition's sections in memory would spare the second `Applier`. But a hot partition of 2 GB logs about 100 MB while it is copied.
+Keeping a behind partition's sections in memory would spare that pass. But a hot partition of 2 GB logs about 100 MB while it is copied. They are kept only during each read, or the pass might never reach the end of a busy log.
 
 ## Sizes
 
@@ -211,3 +212,22 @@ the turns of `WaitingPrimaries`, the crowds of `ReadTurns` and `CatchUpPacer`, a
 - `node.replica.protocol` is the replicated object. It reaches calls only through `PrimaryPartitions`, catch-up through `CatchUps`, and its state as a `ReplicatedState`, which cannot run a call.
   `LedPartition` is the partition's side, and alone knows that its indexes are the log's. `ReplicaLayersTest` keeps it so. 150 explored seeds had the same trace hashes before and after.
   The protocol's fields and messages still say `partition` for the stream's number.
+
+### The state (C)
+
+It is in `state.streams`, and needs the disk store. `StreamStateTest`, `BehindPartitionsTest` and the stories of `DamagedStreamsTest` show what works:
+
+- Applying, checkpoints, the replay after a power loss, shelving, and erasing. An idle partition has no handle, and one that was never used has no state.
+- A whole copy, which is one file and one list. Of a state and its copy, `Catalog` lists only the later, so a start cannot mix them.
+- A copy of one partition under its own number, which `export` uses.
+- A partition that cannot read its request ids, is damaged, or gets a section that does not fit falls behind. A primary hands over, and a backup copies only those partitions, from the primary.
+- If no member is whole, the primary serves the other partitions, and mends lost rows from members whose partition is in the same term.
+
+What is left, most urgent first:
+
+1. **A partition whose state is gone on every member, or on the last one,** waits for good. It keeps the stream's log from being trimmed and the stream from being copied. Dividing it out needs a regrouping. Start at `BehindPartitions.addDamaged`.
+2. **Request ids that no member can read** stop the calls of the whole stream until `resume`, since `StreamState.stop` passes on the worst stop of any partition.
+3. `Replica` starts its commit point at `appliedIndex`, and `onDamaged` asks the same. Both should ask `reachedIndex`. No test has shown the difference.
+4. A torn state whose low position is 0 is dropped when its replica joins a primary, before any copy has come. No test has other members follow a `recover` from a torn state.
+5. A checkpoint flushes every partition that has changed, and takes two lists. Nothing in this part has been timed.
+6. A stored partition still has a `RunState` from the start on, and a row in the list. A whole copy is one file however large, and takes a trip to the bulk worker for each partition. Shards and pieces (G) are to mend those.
