@@ -1,0 +1,111 @@
+package dev.understudy.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.PartitionRanges;
+import dev.understudy.protocol.RoleChange;
+import dev.understudy.protocol.operations.OperatorMessage.AskPartition;
+import dev.understudy.protocol.operations.OperatorMessage.ChangeRole;
+import dev.understudy.protocol.operations.OperatorMessage.CheckLogReading;
+import dev.understudy.protocol.operations.OperatorMessage.Drain;
+import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
+import dev.understudy.protocol.operations.OperatorMessage.PartitionStatus;
+import dev.understudy.protocol.operations.OperatorMessage.Recover;
+import dev.understudy.protocol.operations.OperatorMessage.Recovery;
+import dev.understudy.protocol.operations.OperatorMessage.Refused;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** An operator of a cluster with streams names and counts partitions, as without them. */
+class OperatedStreamsTest {
+  private static Story story(int nodes) {
+    Story story =
+        new Story(
+            1,
+            "settings.store",
+            "disk",
+            "fleet.nodes",
+            nodes,
+            "fleet.partitions",
+            60,
+            "settings.streams",
+            3);
+    story.client.append("before");
+    return story;
+  }
+
+  @Test
+  void aDrainMovesWholeStreams() {
+    try (Story story = story(4)) {
+      StoryOperator operator = new StoryOperator(story);
+      int drained = story.primary();
+
+      operator.finish(new Drain(drained));
+
+      operator.awaitStatus(status -> status.serving() == 60 && status.underReplicated() == 0);
+      assertEquals(
+          List.of(0, 60, 60, 60),
+          operator.nodes().stream().map(NodeStatus::replicas).sorted().toList());
+      int partition = story.config().partitions().first() + 7;
+      PartitionStatus described = operator.ask(new AskPartition(partition), PartitionStatus.class);
+      assertEquals(partition, described.partition());
+      assertEquals(story.primary(), described.primary());
+      assertEquals(2L, story.client.append("after"));
+    }
+  }
+
+  @Test
+  void recoveringOnePartitionSaysThatItsWholeStreamGoesWithIt() {
+    try (Story story = story(3)) {
+      StoryOperator operator = new StoryOperator(story);
+      story.cluster.nodes.get(0).mayHalt = true;
+      List.of(0, 1, 2).forEach(node -> story.stop(node, Machine::powerLoss));
+      story.start(0);
+      story.assertWaits(ofSeconds(10));
+      assertEquals(60, operator.status().unavailable());
+      Config stream = story.config();
+      int partition = stream.partitions().first() + 7;
+
+      Recovery offer = operator.ask(new Recover(partition, 0), Recovery.class);
+      assertTrue(offer.loss().contains("(partitions " + stream.partitions() + ")"), offer.loss());
+      story.allowLossOfWhatIsNotOn(node -> node == 0);
+      assertTrue(operator.ask(new Recover(partition, offer.version()), Recovery.class).done());
+
+      assertEquals(2L, story.client.append("after"));
+      assertEquals(40, operator.status().unavailable());
+    }
+  }
+
+  @Test
+  void rebuiltManagersKnowTheStreams() {
+    try (Story story = story(3)) {
+      PartitionRanges before = story.config().partitions();
+      RebuildTest.wipeManagers(story, 2);
+      story.run(ofSeconds(3));
+      StoryOperator operator = new StoryOperator(story);
+
+      new RebuildTest.Command(story).run(true);
+
+      operator.awaitWhole();
+      assertEquals(before, story.config().partitions());
+      story.stop(story.primary(), Machine::powerLoss);
+      assertEquals(2L, story.client.append("after"));
+    }
+  }
+
+  @Test
+  void readersOfLogsAreRefused() {
+    try (Story story = story(3)) {
+      StoryOperator operator = new StoryOperator(story);
+      RoleChange admit =
+          new RoleChange(RoleChange.Kind.ADMIT, "0000000000000001@other:1", List.of());
+
+      assertTrue(operator.ask(new CheckLogReading(), Refused.class).reason().contains("streams"));
+      assertTrue(operator.ask(new ChangeRole(admit), Refused.class).reason().contains("streams"));
+    }
+  }
+}
