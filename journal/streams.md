@@ -182,7 +182,7 @@ I expect streams alone to give about 0.8 with 7,200, since they win back only th
 
 ## Build order
 
-The switch is `streams` in `ClusterPlan`, which is off. Each step lands with it off. A to D can go side by side, since each has its own files, and they meet at the first test with the switch on.
+The switch is the count `streams` in `ClusterPlan`, which is 0. Each step lands with it off. A to D can go side by side, since each has its own files, and they meet at the first test with the switch on.
 
 | | Files | Work |
 |---|---|---|
@@ -231,3 +231,27 @@ What is left, most urgent first:
 4. A torn state whose low position is 0 is dropped when its replica joins a primary, before any copy has come. No test has other members follow a `recover` from a torn state.
 5. A checkpoint flushes every partition that has changed, and takes two lists. Nothing in this part has been timed.
 6. A stored partition still has a `RunState` from the start on, and a row in the list. A whole copy is one file however large, and takes a trip to the bulk worker for each partition. Shards and pieces (G) are to mend those.
+
+### The managers (A)
+
+The setting `streams` is a count, which is 0 by default and at most the number of partitions. The design had a flag, but a test with a dozen partitions would then have had no streams.
+`ClusterPlan` cuts the partitions into that many even ranges, and `ClusterState` keeps configurations by number. Placement, failover, repairs and handovers take a stream as one partition, unchanged.
+
+- **Formats.** The count is not a new last field of a growing record, which would have lengthened every batch and so changed every trace. Only a batch whose plan has streams has format 4, which an older manager refuses.
+  No layout begins below level 3. Six explored seeds had the same trace hashes with the setting off.
+- **Routes, `status` and the history** name and count partitions. `recover` and `resume` take a partition and act on its stream, and the dry run says so. The entry that it names is the stream's.
+- **Refused:** archives, standbys in either direction, `incident`, and a node that is given the setting with the memory store.
+- `StreamLayoutTest` has the layout, snapshots and the rebuilt state, and `StreamDecisionsTest` repeats every decision of `DecisionsTest` for a stream. `OperatedStreamsTest` has a drain, `recover`, a rebuild and the managers' refusals.
+  These ran once on real processes, with 40 partitions and a few writes: a rebuild, `recover` from nothing, a drain, and a backup of 7 streams that was restored into 3.
+  `resume`, `write-off`, the wait for level 3 and the refusal of the memory store have not been run with streams, and no test covers a backup.
+
+What is left, most urgent first:
+
+1. **A backup can fail for no good reason.** `LogCalls.isInStream` cannot tell where a partition's entry lies in the stream's log. So once a term has begun in doubt, as after all nodes have restarted, it disowns a position of an earlier term as soon as the partition has a new write.
+   A backup into the same directory then stops with "has lost entries", and leaves the old one whole. That was seen on real processes. A position needs the stream's index beside it.
+2. **`load` with a service that has timers or messages** follows the logs, and is not refused.
+3. **Some figures are still by stream.** `status` lists hot partitions, copies and diverged copies under a stream's number, and the warnings of shared racks and zones count streams.
+4. **The setting is not in `FixedSettings`,** since `Status` does not carry it. A later start with another count gets only the manager's warning that the plan stays. Add the field when streams become the default, with 16 for each loop.
+5. **A regrouping (E) starts at `ClusterPlan.numberOf`, `newStream` and `firstNumber`.** They take the streams for fixed ranges with consecutive numbers, and so do `ClusterState.placed`, `Holdings` and `NodeCensus`. The map must move into `ClusterState`.
+   A rebuild gives a stream that no node knows a new `born`. `Draft` and `stamped` carry `stream()` as it is.
+6. A client still learns of a failover once for each partition, as the new `Located` is not built. The managers' arrays keep an empty place for each partition, of about 28 bytes.
