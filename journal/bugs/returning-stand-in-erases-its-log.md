@@ -20,6 +20,6 @@
 
 **Cost.** The last node holds what its stand-ins hold, and erased data stays in it that long.
 
-**What is left.** The log may take a third of the room on its disk. Beyond that, or when the disk is full, it is trimmed as before, since a full disk would stop every partition of the node. The three forms then return. `status` does not say so.
+**What is left.** The log may take a third of the room on its disk. Beyond that, or when the disk is full, it is trimmed as before, since a full disk would stop every partition of the node. The three forms then return. `status` does not say so. `StandInsInTurnTest.alsoIfTheLastNodeIsShortOfRoom` is marked for it. Refusing that partition's writes at the bound would end it, but what is kept must still be carried forward on a disk that may be full, and that has not been tried.
 
 **Test.** `StandInsInTurnTest.oneThatReturnsLateKeepsItsLog` and `soDoesAFormerThatReturnsInItsPlace`, and `LogKeeperTest.oneThatHasHadItsTurnCanTakeAnother`. All failed without the fix.

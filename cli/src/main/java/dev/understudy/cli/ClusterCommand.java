@@ -6,6 +6,7 @@ import dev.understudy.cli.cluster.LocalProcess;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.cli.support.ProcessNames;
+import dev.understudy.node.keeper.LogKeeper;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.ManagerStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
@@ -157,10 +158,16 @@ final class ClusterCommand {
       }
       operations.complete(new OperatorMessage.RemoveManager(id));
       LocalProcess.stop("KILL", List.of(manager));
+      boolean needsKeptLogs = operations.status().alone() > 0;
       if (Files.exists(manager.directory())) {
-        Files.move(
-            manager.directory(),
-            Path.of(manager.directory() + ".replaced-" + System.currentTimeMillis()));
+        Path aside = Path.of(manager.directory() + ".replaced-" + System.currentTimeMillis());
+        Files.move(manager.directory(), aside);
+        Path keptLogs = aside.resolve(LogKeeper.DIRECTORY);
+        if (needsKeptLogs && Files.exists(keptLogs)) {
+          // They may be the only second copy of acknowledged writes.
+          Files.move(
+              keptLogs, Files.createDirectory(manager.directory()).resolve(LogKeeper.DIRECTORY));
+        }
       }
       cluster.start(List.of(manager));
       System.out.println(

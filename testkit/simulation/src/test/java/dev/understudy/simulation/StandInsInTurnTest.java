@@ -3,6 +3,7 @@ package dev.understudy.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.emulator.Machine;
+import dev.understudy.marks.ExpectedToFail;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,24 +47,42 @@ class StandInsInTurnTest {
   @ValueSource(booleans = {false, true})
   void oneThatReturnsLateKeepsItsLog(boolean restartsThePrimary) {
     try (Story story = withShortLog()) {
-      int primary = story.primary();
-      int former = story.backups().get(0);
-      story.client.append("on both members");
-      story.stop(former, Machine::kill);
-      story.client.append("on the stand-in");
-      int standIn = story.standIn();
-      story.stop(standIn, Machine::kill);
-      LogKeeperTest.turnTheLogOver(story);
-      if (restartsThePrimary) {
-        story.stop(primary, Machine::kill);
-        story.start(primary);
-        story.run(Duration.ofSeconds(5));
-      }
-      story.start(standIn);
-      story.run(Duration.ofSeconds(5));
+      assertAllSurviveThePrimary(story, haveAStandInReturnLate(story, restartsThePrimary));
+    }
+  }
 
+  @Test
+  @ExpectedToFail(
+      value = "the last node trims its log, and the stand-in begins a new one",
+      with = "still waiting",
+      at = "assertAllSurviveThePrimary")
+  void alsoIfTheLastNodeIsShortOfRoom() {
+    try (Story story = withShortLog()) {
+      story.node(story.primary()).drive().resize(260_000);
+      int former = haveAStandInReturnLate(story, false);
+      story.leaveTheModel();
       assertAllSurviveThePrimary(story, former);
     }
+  }
+
+  /** Gives the former with the state, which is still away. */
+  private static int haveAStandInReturnLate(Story story, boolean restartsThePrimary) {
+    int primary = story.primary();
+    int former = story.backups().get(0);
+    story.client.append("on both members");
+    story.stop(former, Machine::kill);
+    story.client.append("on the stand-in");
+    int standIn = story.standIn();
+    story.stop(standIn, Machine::kill);
+    LogKeeperTest.turnTheLogOver(story);
+    if (restartsThePrimary) {
+      story.stop(primary, Machine::kill);
+      story.start(primary);
+      story.run(Duration.ofSeconds(5));
+    }
+    story.start(standIn);
+    story.run(Duration.ofSeconds(5));
+    return former;
   }
 
   @Test
