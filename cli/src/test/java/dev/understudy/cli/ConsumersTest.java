@@ -36,8 +36,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.logging.Logger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
@@ -173,10 +175,17 @@ class ConsumersTest {
       assertEquals("three", handled.take().value().text());
       awaitGroup("{\"pushes\": {\"lag_ms\": 0, \"failed\": 0, \"dropped\": 0}}");
 
+      List<String> logged = new CopyOnWriteArrayList<>();
+      Logger logger = Logger.getLogger(GroupConsumer.class.getName());
+      logger.setFilter(record -> !logged.add(record.getLevel() + " " + record.getMessage()));
       consumers("destroy", "pushes").exits(0);
       assertInstanceOf(
           CallFailedException.class,
           assertThrows(CompletionException.class, second.ended()::join).getCause());
+      logger.setFilter(null);
+      assertEquals(
+          List.of("SEVERE a consumer has ended, since there is no consumer group 'pushes'"),
+          logged);
       assertEquals(List.of(), List.copyOf(handled));
     }
   }

@@ -244,6 +244,11 @@ public final class GroupConsumer implements AutoCloseable {
 
     @Override
     public void onEnded(String reason, boolean lacksGroup) {
+      if (lacksGroup) {
+        // A recovery can cause this, and the program need not be watching ended().
+        System.getLogger(GroupConsumer.class.getName())
+            .log(System.Logger.Level.ERROR, "a consumer has ended, since " + reason);
+      }
       fail(reason);
     }
   }

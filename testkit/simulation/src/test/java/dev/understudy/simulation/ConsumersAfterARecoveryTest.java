@@ -18,6 +18,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ConsumersAfterARecoveryTest {
   private static final int PARTITIONS = 8;
@@ -40,20 +42,57 @@ class ConsumersAfterARecoveryTest {
     regions.run(ofSeconds(10));
   }
 
+  private static void create(Client client, GroupCommand.Start start) {
+    client
+        .groups()
+        .admin
+        .create(TestConsumer.GROUP, GroupSettings.DEFAULTS, start, isNew -> {}, reason -> {});
+  }
+
+  private static List<Integer> toldPartitions(TestConsumer consumer) {
+    List<Loss> losses =
+        consumer.losses.stream().flatMap(each -> each.partitions().stream()).toList();
+    assertTrue(losses.stream().allMatch(Loss::tookBack));
+    return losses.stream().map(Loss::partition).sorted().toList();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"OLDEST", "NOW"})
+  void aGroupThatIsCreatedAgainIsToldThatItsHomeWasEmptied(GroupCommand.Start start) {
+    try (TwoRegions regions = new TwoRegions(SEED, PARTITIONS, 1)) {
+      TwoRegions.Region source = regions.source;
+      Client client = regions.clientOf(source);
+      create(client, start);
+      regions.run(ofSeconds(2));
+      List<Integer> emptied =
+          source.loseMembers(Partitioning.partitionOf(TestConsumer.GROUP, PARTITIONS));
+      assertTrue(emptied.size() < PARTITIONS);
+      source.recover(emptied);
+      addToEachKey(regions, client, 1);
+
+      // As a worker does whenever it starts.
+      create(client, start);
+      regions.run(ofSeconds(2));
+      TestConsumer consumer =
+          new TestConsumer(client, Kind.HANDLER, TwoRegions.SERVICE.description());
+      addToEachKey(regions, client, 2);
+
+      assertEquals(emptied, toldPartitions(consumer));
+      for (int key = 0; key < Tokens.KEYS; key++) {
+        boolean isPassedOver =
+            start == GroupCommand.Start.NOW
+                && emptied.contains(Partitioning.partitionOf("" + key, PARTITIONS));
+        assertEquals(isPassedOver ? List.of(2L) : List.of(1L, 2L), consumer.valuesOf("" + key));
+      }
+    }
+  }
+
   @Test
   void aGroupIsToldOnceOfEachEmptiedPartitionAndGoesOnThere() {
     try (TwoRegions regions = new TwoRegions(SEED, PARTITIONS, 1)) {
       TwoRegions.Region source = regions.source;
       Client client = regions.clientOf(source);
-      client
-          .groups()
-          .admin
-          .create(
-              TestConsumer.GROUP,
-              GroupSettings.DEFAULTS,
-              GroupCommand.Start.OLDEST,
-              isNew -> {},
-              reason -> {});
+      create(client, GroupCommand.Start.OLDEST);
       addToEachKey(regions, client, 1);
       TestConsumer consumer =
           new TestConsumer(client, Kind.HANDLER, TwoRegions.SERVICE.description());
@@ -72,10 +111,7 @@ class ConsumersAfterARecoveryTest {
       source.primaryOf(doomed).hold(Machine::kill);
       addToEachKey(regions, client, 3);
 
-      List<Loss> losses =
-          consumer.losses.stream().flatMap(each -> each.partitions().stream()).toList();
-      assertTrue(losses.stream().allMatch(Loss::tookBack));
-      assertEquals(emptied, losses.stream().map(Loss::partition).sorted().toList());
+      assertEquals(emptied, toldPartitions(consumer));
       for (int key = 0; key < Tokens.KEYS; key++) {
         assertEquals(List.of(1L, 2L, 3L), consumer.valuesOf("" + key));
       }

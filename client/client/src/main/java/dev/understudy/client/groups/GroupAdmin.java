@@ -51,7 +51,19 @@ public final class GroupAdmin {
           } else if (found.groups() >= GroupCommand.MOST_GROUPS) {
             failed.accept("a cluster has at most " + GroupCommand.MOST_GROUPS + " consumer groups");
           } else {
-            store(group, settings, start, () -> then.accept(true), failed);
+            // If a recovery has emptied the home, the consumers are still to hear of each loss.
+            boolean[] wasThere = {false};
+            inOthers(
+                new Describe(group),
+                body -> wasThere[0] |= Describe.Answer.CODEC.fromBytes(body).settings() != null,
+                () ->
+                    store(
+                        group,
+                        settings,
+                        wasThere[0] ? start.again() : start,
+                        () -> then.accept(true),
+                        failed),
+                failed);
           }
         },
         failed);
@@ -64,15 +76,8 @@ public final class GroupAdmin {
       GroupCommand.Start start,
       Runnable then,
       Consumer<String> failed) {
-    inOthers(
-        creation(group, settings, start),
-        wasThere -> {
-          // If a recovery has emptied the home, its consumers are still to hear of that.
-          boolean isLost = wasThere && start == GroupCommand.Start.OLDEST;
-          GroupCommand.Start own = isLost ? GroupCommand.Start.AGAIN : start;
-          atHome(creation(group, settings, own), body -> then.run(), failed);
-        },
-        failed);
+    GroupCommand create = creation(group, settings, start);
+    inOthers(create, body -> {}, () -> atHome(create, body -> then.run(), failed), failed);
   }
 
   /** Tells whether there was such a group. */
@@ -85,7 +90,7 @@ public final class GroupAdmin {
                 destroy,
                 body -> {
                   whenDestroyed.accept(group);
-                  inOthers(destroy, unused -> then.accept(found.settings() != null), failed);
+                  inOthers(destroy, unused -> {}, () -> then.accept(found.settings() != null), failed);
                 },
                 failed),
         failed);
@@ -94,7 +99,7 @@ public final class GroupAdmin {
   /** For a group whose home has it. */
   void repair(String group, GroupSettings settings, IntStream lacking, Runnable ended) {
     GroupCommand create = creation(group, settings, GroupCommand.Start.AGAIN);
-    new Sweep(create, lacking, unused -> ended.run(), reason -> ended.run()).goOn();
+    new Sweep(create, lacking, body -> {}, ended, reason -> ended.run()).goOn();
   }
 
   private GroupCommand creation(String group, GroupSettings settings, GroupCommand.Start start) {
@@ -109,10 +114,10 @@ public final class GroupAdmin {
     call(homeOf(command), command, then, failed);
   }
 
-  private void inOthers(GroupCommand command, Consumer<Boolean> then, Consumer<String> failed) {
+  private void inOthers(GroupCommand command, Consumer<byte[]> each, Runnable then, Consumer<String> failed) {
     int home = homeOf(command);
     IntStream others = IntStream.range(0, cluster.routes().partitions()).filter(at -> at != home);
-    new Sweep(command, others, then, failed).goOn();
+    new Sweep(command, others, each, then, failed).goOn();
   }
 
   private void call(
@@ -133,23 +138,25 @@ public final class GroupAdmin {
         });
   }
 
-  /** Runs a command in some partitions. Once no call is open, it tells whether any had a result. */
+  /** Runs a command in some partitions, and shows each result. It ends once no call is open. */
   private final class Sweep {
     private final GroupCommand command;
     private final PrimitiveIterator.OfInt left;
-    private final Consumer<Boolean> then;
+    private final Consumer<byte[]> each;
+    private final Runnable then;
     private final Consumer<String> failed;
     private String failure = "";
-    private boolean hasResult;
     private int open;
 
     Sweep(
         GroupCommand command,
         IntStream partitions,
-        Consumer<Boolean> then,
+        Consumer<byte[]> each,
+        Runnable then,
         Consumer<String> failed) {
       this.command = command;
       left = partitions.iterator();
+      this.each = each;
       this.then = then;
       this.failed = failed;
     }
@@ -161,13 +168,13 @@ public final class GroupAdmin {
             partition,
             command,
             body -> {
-              hasResult |= body.length > 0;
+              each.accept(body);
               onEnded("");
             },
             reason -> onEnded("partition " + partition + ": " + reason));
       }
       if (open == 0 && failure.isEmpty()) {
-        then.accept(hasResult);
+        then.run();
       } else if (open == 0) {
         failed.accept(failure);
       }

@@ -20,7 +20,7 @@ public record Losses(String group, List<Loss> partitions) {
   public String toString() {
     List<String> parts = new ArrayList<>();
     if (tookBack()) {
-      parts.add("a recovery or a forced promotion may have taken back events that it has got");
+      parts.add("a recovery or a forced promotion may have taken back events, read or unread");
     }
     if (expired() > 0) {
       parts.add(expired() + " events have expired before it read them");

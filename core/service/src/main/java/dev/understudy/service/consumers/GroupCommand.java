@@ -63,10 +63,17 @@ public sealed interface GroupCommand {
     OLDEST,
     NOW,
     /** At the oldest, in a partition that has lost the group. So no recovery counts as known. */
-    AGAIN
+    AGAIN,
+    /** The same, but behind the events so far. */
+    NOW_AGAIN;
+
+    /** The start for a group that some partition has had before. */
+    public Start again() {
+      return this == NOW || this == NOW_AGAIN ? NOW_AGAIN : AGAIN;
+    }
   }
 
-  /** Where the group exists, it changes only the settings, and its result is not empty. */
+  /** Where the group exists, it changes only the settings. */
   record Create(String group, GroupSettings settings, Start start, long cluster)
       implements GroupCommand {
     @Override
@@ -76,11 +83,12 @@ public sealed interface GroupCommand {
       if (row != null) {
         rows.put(row.with(settings, row.position()));
       } else {
-        Cursor through = start == Start.NOW ? EventFinder.latestIn(store) : EventRows.START;
+        boolean isFromNow = start == Start.NOW || start == Start.NOW_AGAIN;
+        Cursor through = isFromNow ? EventFinder.latestIn(store) : EventRows.START;
         GroupPosition position = new GroupPosition(through, List.of());
-        rows.put(new GroupRow(index, settings, position, cluster, start == Start.AGAIN ? 0 : term));
+        rows.put(new GroupRow(index, settings, position, cluster, start == start.again() ? 0 : term));
       }
-      return new byte[row == null ? 0 : 1];
+      return new byte[0];
     }
   }
 
