@@ -95,6 +95,10 @@ final class TokenConsumers {
       List<Got> stored = eventsOf(name, client);
       assertEquals(kept, stored.stream().map(Got::value).toList(), seed + ", key " + key);
       assertEquals(stored, all.stream().filter(stored::contains).toList(), seed);
+      if (move == Move.PLANNED && !wasLost && first.losses.isEmpty()) {
+        // No write was given up, so a token under a second id has no excuse.
+        assertEquals(stored, all.stream().filter(each -> each.key().equals(name)).toList(), seed);
+      }
       assertTrue(
           early.stream()
               .filter(each -> each.key().equals(name) && kept.contains(each.value()))

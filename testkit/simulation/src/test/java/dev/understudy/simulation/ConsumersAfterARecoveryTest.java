@@ -20,9 +20,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConsumersAfterARecoveryTest {
   private static final int PARTITIONS = 8;
+  private static final int HOME = Partitioning.partitionOf(TestConsumer.GROUP, PARTITIONS);
 
   /** It draws four nodes, so that one partition can outlive another. */
   private static final long SEED = 4;
@@ -32,6 +34,13 @@ class ConsumersAfterARecoveryTest {
     Set<Integer> members = new TreeSet<>(status.backups());
     members.add(status.primary());
     return members;
+  }
+
+  private static int awayFromHome(TwoRegions.Region region) {
+    return IntStream.range(0, PARTITIONS)
+        .filter(each -> !membersOf(region, each).equals(membersOf(region, HOME)))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static void addToEachKey(TwoRegions regions, Client client, long token) {
@@ -65,7 +74,7 @@ class ConsumersAfterARecoveryTest {
       create(client, start);
       regions.run(ofSeconds(2));
       List<Integer> emptied =
-          source.loseMembers(Partitioning.partitionOf(TestConsumer.GROUP, PARTITIONS));
+          source.loseMembers(HOME);
       assertTrue(emptied.size() < PARTITIONS);
       source.recover(emptied);
       addToEachKey(regions, client, 1);
@@ -87,6 +96,30 @@ class ConsumersAfterARecoveryTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRecoveryOfWhichNobodyHasHeardOutlastsASwitch(boolean emptiesHome) {
+    try (TwoRegions regions = new TwoRegions(SEED, PARTITIONS, 1)) {
+      TwoRegions.Region source = regions.source;
+      Client client = regions.clientOf(source);
+      create(client, GroupCommand.Start.OLDEST);
+      addToEachKey(regions, client, 1);
+      List<Integer> emptied = source.loseMembers(emptiesHome ? HOME : awayFromHome(source));
+      source.recover(emptied);
+      create(client, GroupCommand.Start.OLDEST);
+      addToEachKey(regions, client, 2);
+      regions.finish(regions.enlist(false));
+      regions.finish(regions.switchOver());
+
+      TestConsumer consumer =
+          new TestConsumer(
+              regions.clientOf(regions.standby), Kind.HANDLER, TwoRegions.SERVICE.description());
+      regions.run(ofSeconds(20));
+
+      assertEquals(emptied, toldPartitions(consumer));
+    }
+  }
+
   @Test
   void aGroupIsToldOnceOfEachEmptiedPartitionAndGoesOnThere() {
     try (TwoRegions regions = new TwoRegions(SEED, PARTITIONS, 1)) {
@@ -98,13 +131,7 @@ class ConsumersAfterARecoveryTest {
           new TestConsumer(client, Kind.HANDLER, TwoRegions.SERVICE.description());
       regions.run(ofSeconds(2));
 
-      Set<Integer> atHome =
-          membersOf(source, Partitioning.partitionOf(TestConsumer.GROUP, PARTITIONS));
-      int doomed =
-          IntStream.range(0, PARTITIONS)
-              .filter(each -> !membersOf(source, each).equals(atHome))
-              .findFirst()
-              .orElseThrow();
+      int doomed = awayFromHome(source);
       List<Integer> emptied = source.loseMembers(doomed);
       source.recover(emptied);
       addToEachKey(regions, client, 2);

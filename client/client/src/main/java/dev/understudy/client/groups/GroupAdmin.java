@@ -98,7 +98,7 @@ public final class GroupAdmin {
 
   /** For a group whose home has it. */
   void repair(String group, GroupSettings settings, IntStream lacking, Runnable ended) {
-    GroupCommand create = creation(group, settings, GroupCommand.Start.AGAIN);
+    GroupCommand create = creation(group, settings, GroupCommand.Start.LOST);
     new Sweep(create, lacking, body -> {}, ended, reason -> ended.run()).goOn();
   }
 

@@ -62,14 +62,16 @@ public sealed interface GroupCommand {
   enum Start {
     OLDEST,
     NOW,
-    /** At the oldest, in a partition that has lost the group. So no recovery counts as known. */
+    /** At the oldest, in a partition that may have lost the group. No recovery counts as known. */
     AGAIN,
     /** The same, but behind the events so far. */
-    NOW_AGAIN;
+    NOW_AGAIN,
+    /** At the oldest, in a partition that has lost it, maybe before its data came here. */
+    LOST;
 
     /** The start for a group that some partition has had before. */
     public Start again() {
-      return this == NOW || this == NOW_AGAIN ? NOW_AGAIN : AGAIN;
+      return this == NOW ? NOW_AGAIN : AGAIN;
     }
   }
 
@@ -86,7 +88,13 @@ public sealed interface GroupCommand {
         boolean isFromNow = start == Start.NOW || start == Start.NOW_AGAIN;
         Cursor through = isFromNow ? EventFinder.latestIn(store) : EventRows.START;
         GroupPosition position = new GroupPosition(through, List.of());
-        rows.put(new GroupRow(index, settings, position, cluster, start == start.again() ? 0 : term));
+        long knownVersion =
+            switch (start) {
+              case OLDEST, NOW -> term;
+              case AGAIN, NOW_AGAIN -> 0;
+              case LOST -> GroupRow.UNTOLD;
+            };
+        rows.put(new GroupRow(index, settings, position, cluster, knownVersion));
       }
       return new byte[0];
     }

@@ -16,6 +16,9 @@ public record GroupRow(
     GroupPosition position,
     long knownCluster,
     long knownVersion) {
+  /** As the known version: consumers have yet to hear of a recovery, in whichever cluster. */
+  public static final long UNTOLD = -1;
+
   static final Codec<GroupRow> CODEC = Records.growing(GroupRow.class);
 
   GroupRow with(GroupSettings newSettings, GroupPosition newPosition) {

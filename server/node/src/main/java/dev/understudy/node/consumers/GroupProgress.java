@@ -92,7 +92,13 @@ final class GroupProgress {
     knownVersion = row.knownVersion();
     tookBack =
         stored.missesPromotion()
+            || knownVersion == GroupRow.UNTOLD
             || term.forcedAt() > (knownCluster == queue.all.cluster() ? knownVersion : 0);
+    if (tookBack && knownVersion != GroupRow.UNTOLD) {
+      // A cluster that takes over knows nothing of this one's recoveries.
+      knownVersion = GroupRow.UNTOLD;
+      onMoved();
+    }
     queue.partitions.put(partition(), this);
     row.position().lagging().forEach(owed -> open(owed.key(), false, owed.after()).update());
     onCommittedThrough(owner.latest);

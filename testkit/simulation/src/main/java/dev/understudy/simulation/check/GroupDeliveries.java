@@ -121,7 +121,7 @@ public final class GroupDeliveries {
         && manage.command() instanceof GroupCommand.Create create) {
       // A group that is created anew has got nothing.
       followed.tookBackSeen &=
-          create.start() == GroupCommand.Start.AGAIN || followed.createdIndex < entry.index();
+          create.start() != GroupCommand.Start.OLDEST || followed.createdIndex < entry.index();
       followed.createdIndex = Math.min(followed.createdIndex, entry.index());
     } else if (command instanceof SavePosition save) {
       onSaved(partition, save);
