@@ -691,3 +691,15 @@ Judged by reading 42e7dbce and 4643b5b8, by one that wrote neither. The only lat
 | `DiskHarms` spares a keeper's disk as it does a node's. `Alarms` lets a manager report damage. | **As strict.** Both apply the nodes' rules. |
 
 Since the last node keeps its whole log, three stories first leave its disk short of room, so that it still trims: `theCopyTakesThePlaceOfWhatWasShelvedEachTime`, `oneWhoseLogHasMovedOnSetsItsStateAside` and `aFormerThatIsStillCopyingLosesNoWriteEither`. Their assertions stay. This note is by that change's author.
+
+## The checkers that consumer groups and erasure changed
+
+Judged by reading, by one that wrote neither.
+
+| Change | Verdict |
+|---|---|
+| `TokenConsumers` compares with the new cluster's stored events, after seed 26 of `MovingDataTest` | **Right where a write can be given up,** since its retry emits anew. **Too loose elsewhere:** it let a token come under a second id in a planned switch too. That is forbidden again, unless the group was lost or told of a loss. |
+| `Alarms` counts both alarms about a group as explained | **No earlier alarm is excused, but these two are not judged.** `GroupDeliveries` checks the expiries that consumers are told of, and not that an alarm had a cause, or that a set-aside event had failed. `ConsumerGroupsTest` has exact counts. |
+| `EventsInOrder` lets readers pass over a key's events, and call its cursor lost, once an entry has deleted the key's head | **Right, with a gap.** Only erasure deletes a head, so the excuse is new to runs that erase. But it takes the entry's word, and `ErasedForGood` does not ask that other keys keep their rows. `ErasureTest.allThatTheKeyOwnsGoesAndNothingElse` does. |
+| `EventReaders` accepts a feed that ends before its goal, or a cursor beyond its last event | **Right.** Every event in between must have been erased. |
+| `EventReaders` demands no expiry in a partition whose group is behind | **Right.** The manual promises that those events stay, and `Settling` demands that the group catches up. |

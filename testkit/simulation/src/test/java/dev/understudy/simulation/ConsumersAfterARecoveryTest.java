@@ -73,8 +73,7 @@ class ConsumersAfterARecoveryTest {
       Client client = regions.clientOf(source);
       create(client, start);
       regions.run(ofSeconds(2));
-      List<Integer> emptied =
-          source.loseMembers(HOME);
+      List<Integer> emptied = source.loseMembers(HOME);
       assertTrue(emptied.size() < PARTITIONS);
       source.recover(emptied);
       addToEachKey(regions, client, 1);

@@ -90,7 +90,8 @@ public final class GroupAdmin {
                 destroy,
                 body -> {
                   whenDestroyed.accept(group);
-                  inOthers(destroy, unused -> {}, () -> then.accept(found.settings() != null), failed);
+                  inOthers(
+                      destroy, unused -> {}, () -> then.accept(found.settings() != null), failed);
                 },
                 failed),
         failed);
@@ -114,7 +115,8 @@ public final class GroupAdmin {
     call(homeOf(command), command, then, failed);
   }
 
-  private void inOthers(GroupCommand command, Consumer<byte[]> each, Runnable then, Consumer<String> failed) {
+  private void inOthers(
+      GroupCommand command, Consumer<byte[]> each, Runnable then, Consumer<String> failed) {
     int home = homeOf(command);
     IntStream others = IntStream.range(0, cluster.routes().partitions()).filter(at -> at != home);
     new Sweep(command, others, each, then, failed).goOn();
