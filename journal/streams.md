@@ -226,11 +226,10 @@ It is in `state.streams`, and needs the disk store. `StreamStateTest`, `BehindPa
 What is left, most urgent first:
 
 1. **A partition whose state is gone on every member, or on the last one,** waits for good. It keeps the stream's log from being trimmed and the stream from being copied. Dividing it out needs a regrouping. Start at `BehindPartitions.addDamaged`.
-2. **Request ids that no member can read** stop the calls of the whole stream until `resume`, since `StreamState.stop` passes on the worst stop of any partition.
-3. `Replica` starts its commit point at `appliedIndex`, and `onDamaged` asks the same. Both should ask `reachedIndex`. No test has shown the difference.
-4. A torn state whose low position is 0 is dropped when its replica joins a primary, before any copy has come. No test has other members follow a `recover` from a torn state.
-5. A checkpoint flushes every partition that has changed, and takes two lists. Nothing in this part has been timed.
-6. A stored partition still has a `RunState` from the start on, and a row in the list. A whole copy is one file however large, and takes a trip to the bulk worker for each partition. Shards and pieces (G) are to mend those.
+2. While one partition waits for `resume`, the node reports its whole stream as not serving, although only that partition refuses calls.
+3. A torn state whose low position is 0 is dropped when its replica joins a primary, before any copy has come. No test has other members follow a `recover` from a torn state.
+4. A checkpoint flushes every partition that has changed, and takes two lists. Nothing in this part has been timed.
+5. A stored partition still has a `RunState` from the start on, and a row in the list. A whole copy is one file however large, and takes a trip to the bulk worker for each partition. Shards and pieces (G) are to mend those.
 
 ### The managers (A)
 

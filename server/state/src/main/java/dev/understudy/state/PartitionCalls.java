@@ -54,5 +54,8 @@ public interface PartitionCalls {
   interface InStream extends PartitionCalls {
     /** The term of the entry at {@link #appliedIndex}, or 0 if there is none. */
     long appliedTerm();
+
+    /** As {@link ReplicatedState#stop}, without what concerns only other partitions. */
+    @Nullable Stop stop();
   }
 }

@@ -108,7 +108,7 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
     return lacksEntries();
   }
 
-  private boolean lacksEntries() {
+  boolean lacksEntries() {
     return currentLog.unreadIndex() != 0 && currentLog.unreadIndex() > appliedIndex();
   }
 

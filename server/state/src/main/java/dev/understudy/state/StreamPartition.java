@@ -45,6 +45,11 @@ record StreamPartition(PartitionHandle stream, int partition) implements Partiti
   }
 
   @Override
+  public @Nullable Stop stop() {
+    return !exists() || stream.lacksEntries() ? stream.stop() : whole().stopOf(partition);
+  }
+
+  @Override
   public long queueNanos() {
     return exists() ? state().queueNanos() : 0;
   }

@@ -82,7 +82,7 @@ class DamagedRowsTest {
     dropParity(story.node(node).drive());
   }
 
-  private static void dropParity(Drive drive) {
+  static void dropParity(Drive drive) {
     drive.list().keySet().stream()
         .filter(name -> name.startsWith("store-parity"))
         .forEach(drive::delete);

@@ -6,9 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.client.Outcome;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Partitioning;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,6 +80,37 @@ class DamagedStreamsTest {
 
       assertEquals(2, story.count(copyReceived()));
       assertEveryReplicaIsSound(story);
+    }
+  }
+
+  @Test
+  void requestIdsThatTheLastMemberHasLostStopOnlyTheirPartition() {
+    try (Story story = story()) {
+      int last = story.primary();
+      story.backups().forEach(story::wipe);
+      story.client.append("alone");
+      story.run(ofSeconds(70));
+      story.stop(last, Machine::kill);
+      var drive = DamagedRowsTest.harmed(story, last);
+      DamagedRowsTest.runsOn(drive)
+          .forEach(file -> drive.flipBit(file, drive.read(file).length - 10));
+      DamagedRowsTest.dropParity(drive);
+      story.start(last);
+      // A partition reads its request ids at its first call, which waits until it is given up.
+      IntStream.range(0, 100).forEach(number -> story.client.send("list", "busy" + number, 1));
+      story.run(ofSeconds(70));
+
+      // Only the last run of each file is hit.
+      int refused = 0;
+      for (int number = 0; number < 100; number++) {
+        StoryClient.Pending call = story.client.send("append", "busy" + number, "on");
+        if (call.await() == Outcome.REFUSED) {
+          refused++;
+        } else {
+          assertEquals(2L, call.result());
+        }
+      }
+      assertTrue(refused > 0 && refused < 50, refused + " were refused");
     }
   }
 

@@ -8,6 +8,7 @@ import dev.understudy.protocol.Entries;
 import dev.understudy.state.PartitionCalls;
 import dev.understudy.state.Stop;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One partition in one term of its primary: its calls, and its own numbering of their entries.
@@ -34,8 +35,13 @@ public abstract sealed class LedPartition permits LonePartition, PartitionInStre
     reads = new Reads(this);
   }
 
+  /** What callers are told in place of an answer, if anything. */
+  @Nullable Stop impasse() {
+    return primary.stoppedPrimaryHandover.reached();
+  }
+
   public void onRequest(Caller caller, CallMessage.Request request) {
-    Stop stop = primary.stoppedPrimaryHandover.reached();
+    Stop stop = impasse();
     if (stop != null) {
       String reason = "partition %d has stopped: %s".formatted(number, stop.reason());
       caller.answer(

@@ -3,6 +3,8 @@ package dev.understudy.node.replica;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Section;
 import dev.understudy.state.PartitionCalls;
+import dev.understudy.state.Stop;
+import org.jspecify.annotations.Nullable;
 
 /** A partition of a {@link LedStream}. Its entries become sections, with indexes of its own. */
 final class PartitionInStream extends LedPartition {
@@ -23,6 +25,12 @@ final class PartitionInStream extends LedPartition {
   @Override
   public long commitIndex() {
     return state.appliedIndex();
+  }
+
+  @Override
+  @Nullable Stop impasse() {
+    Stop own = super.impasse() == null ? null : applied.stop();
+    return Stop.isWhole(own) ? own : null;
   }
 
   @Override

@@ -158,7 +158,8 @@ public final class StreamState implements LiveState {
     return Stream.concat(flawed.stream(), behind.partitions().stream());
   }
 
-  private @Nullable Stop stopOf(int partition) {
+  /** As {@link #stop}, for one partition. */
+  public @Nullable Stop stopOf(int partition) {
     RunState state = partitions.get(partition);
     Stop stop =
         worstOf(Stream.of(state.isClosed() ? null : state.stop(), behind.stopOf(partition)));
