@@ -1,6 +1,6 @@
 # Streams of partitions
 
-This is a design. Only what [Where it stands](#where-it-stands) lists is built. Figures are measured unless they say "about" or "estimated".
+This is a design, of which [a first part](#where-it-stands) is built, behind the setting `streams`. Figures are measured unless they say "about" or "estimated".
 
 ## The problem
 
@@ -9,6 +9,25 @@ On release 0.6, `many-users.toml` takes 87,000 to 106,000 writes/s with 7,200 pa
 Two faults among nine nodes make 66,000 reconfigurations. With 300,000 partitions on nine nodes, writes waited 66 to 101 s. [Two attempts](many-partitions.md) to hide that cost reached its floor.
 
 The aims: 0.92 of the rate of 24 partitions with 7,200, and 0.8 with 100,000. With 300,000, a kill costs 0.2 s and a zone 0.5 s. A cluster grows from 3 nodes to 24 in place, and one of release 0.6 gathers its partitions with no copy.
+
+### Why 300,000 partitions collapsed
+
+A smaller shape shows it: three nodes of one core and 2 GB, 100,000 partitions, 330,000 users and 10,000 calls/s, with one node killed for 8 s. Other work kept the machine's load at 60 to 130, so these single runs are leads.
+
+| Build | The preload | p99 before the kill | Longest wait at the kill | Longest of all | Configurations |
+|---|---|---|---|---|---|
+| Release 0.6 | 58 s | 4 to 12 s, and growing | It never caught up | Over 78 s; stopped before its check | |
+| Without the unused buffer | 14 s | 50 to 210 ms | 7.3 s | 15.4 s | 210,706 |
+| That, with 48 streams, twice | 11 s; 16 s | About 20 ms | 239 ms; 244 ms | 4.7 s; 5.4 s | 414 |
+
+There were two causes:
+
+1. **A buffer, which had nothing to do with faults.** `BatchWriter` made room for two manifests in every batch, also in those that had none. With 100,000 partitions that is more than it keeps, so each sync allocated it anew.
+   A profile put 12.7 GB of allocations in 20 s there. The collector could not mark as fast, and ran in full every 3 s, for 0.6 s or more: a third of a node's time, with a live heap of only 600 MB. That is mended, and no full collection came since.
+2. **A configuration for each partition.** The kill took 66,000 decisions, and the last came after 7 s. The return was as dear, and the managers then gave the busy node up a second time. With streams it takes 48, within 140 ms.
+
+I had expected only the second. **With streams a wait of about 5 s remains,** 15 to 25 s after the node's return, when a node falls silent and is given up. It came in both runs, and is not traced.
+In a profile of the second, the nodes' own threads had about half of their cores, and the returned node was flushing. So it may be the machine's other work, or the flush of tens of thousands of memtables. Run it on a quiet machine first.
 
 ## The design in short
 
@@ -201,6 +220,8 @@ New clusters get streams by default once the model, 100,000 new seeds and the au
 | **G. Shards and pieces** | `state/runs` | As above |
 | **H. Quick drops** | `Proposer`, `replica/health` | They need only cheap changes of members, so they can begin after B. |
 
+With G come the bounds for each node that are listed under [An idle partition](#an-idle-partition), the default of 7,200 partitions for services whose rows all belong to keys, and targets of restores that adopt their source's count.
+
 Each rule of the model gets a planted bug in E and F, and exploration draws regroupings with `recover`, rebuilds, restores, switches and upgrades.
 
 **What goes afterwards,** once released clusters have gathered their partitions: `FailoverBacklog`, `PushedConfigs`, `JoinTurns`, `Stagger`, `FailoverWarmUp`, `ReplicaTable`, the managers' cohorts, the likeness in `ConfigList` and `Config.alike`,
@@ -212,6 +233,29 @@ the turns of `WaitingPrimaries`, the crowds of `ReadTurns` and `CatchUpPacer`, a
 - `node.replica.protocol` is the replicated object. It reaches calls only through `PrimaryPartitions`, catch-up through `CatchUps`, and its state as a `ReplicatedState`, which cannot run a call.
   `LedPartition` is the partition's side, and alone knows that its indexes are the log's. `ReplicaLayersTest` keeps it so. 150 explored seeds had the same trace hashes before and after.
   The protocol's fields and messages still say `partition` for the stream's number.
+- The formats are built, but for the regrouping and the new `Located`. A run of `PartitionRanges` is a growing record of its first partition, its count and how many come before it.
+- **No rate has been measured.** `many-users.toml` with `--set streams=48`, against 24 partitions and against 7,200 without it, is the first thing to run. It decides whether shards are needed for 7,200.
+
+### The node (B) and the checkers (D)
+
+`LedStream` leads a stream, and `PartitionInStream` numbers one partition's entries. `StreamsTest` has a failover, blackouts and copies.
+The checkers of logs and configurations know a stream by its first partition (`check.Streams`), and those of entries and rows go on by partition. They also judge `recover`, and the new rule *one owner*.
+
+```sh
+bin/understudy sim --explore --seeds 1..500 --set streams=8 --set store=disk --set backup=false
+```
+
+With two streams, 512 of 513 seeds passed. Seed 293 expects full disks to be relieved in time, and passes with 24 streams. With eight, the 83 seeds from 10,001 on that were run passed, several with `recover`.
+
+What is left, most urgent first:
+
+1. **Following a stream's log.** `ReaderConnection` refuses it, so there are no archives or standbys. `ArchiveCheck` must then learn each partition's commit point from the sections.
+2. **A service with timers, messages, events or versions of a heap state** brings every partition into use at each term (`Replicas.hasWorkForEveryPartition`), and visits all whenever the state becomes ready. `PostOffice`, `Watchers` and `ConsumerGroups` must ask for a partition when they need it, and `DueWork` needs a paced first visit.
+3. A partition that has been used stays on the heap until the term ends, and a shortage of room for ids brings all into use. Nothing prefetches a stream's partitions on the loop.
+4. `FIT_LAG_ENTRIES` and `MAX_UNACKED_ENTRIES` still count entries, which are now whole turns.
+5. `openRecovered` passes over a partition that is behind, until the next term.
+6. Exploration does not draw the setting, and streams have no planted bug. One that let a partition run before earlier terms were applied got past `StreamsTest`.
+7. The emulator prices a stream's work as if it were a partition's, so its waits with streams mean little.
 
 ### The state (C)
 
