@@ -1,6 +1,7 @@
 package dev.understudy.simulation;
 
 import static dev.understudy.simulation.Seen.copyReceived;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -76,7 +77,7 @@ class DamagedStreamsTest {
               .toList();
       NODES.forEach(node -> DamagedRowsTest.spoil(story, node, neighbours.get(4 * node), false));
 
-      story.run(ofSeconds(300));
+      story.run(ofMinutes(5));
 
       assertEquals(2, story.count(copyReceived()));
       assertEveryReplicaIsSound(story);
