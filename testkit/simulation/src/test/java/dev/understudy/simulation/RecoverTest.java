@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A recovery loses what its dry run said, and what it gave up never comes back. */
@@ -78,9 +79,9 @@ class RecoverTest {
 
   /** The ballast keeps the stand-in copying, so that nothing takes the place of its old state. */
   @ParameterizedTest
-  @ValueSource(strings = {"memory", "disk"})
-  void aCrashBringsNoGivenUpStateBackOverAStandInsLog(String store) {
-    try (Story story = Story.withSmallLog(1, store, "2KB", "fleet.ballast", "20GB")) {
+  @CsvSource({"memory, 2", "disk, 2", "memory, 3", "disk, 3"})
+  void aCrashBringsNoGivenUpStateBackOverAStandInsLog(String store, int level) {
+    try (Story story = new Story(Story.smallLog(store, "2KB", "fleet.ballast", "20GB"), 1, level)) {
       List<Integer> members = List.of(story.primary(), story.backups().get(1));
       int source = leaveBehind(story);
       members.forEach(member -> story.stop(member, Machine::powerLoss));

@@ -6,6 +6,7 @@ import static dev.understudy.simulation.Seen.received;
 import static dev.understudy.simulation.Seen.sent;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
@@ -13,7 +14,9 @@ import dev.understudy.node.link.PeerMessage.Ack;
 import dev.understudy.node.link.PeerMessage.Fitness;
 import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.report.ReportMessage.Register;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,6 +59,28 @@ class RepairTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void aFormerKeepsItsStateWhileTheStandInHasNone(long seed) {
+    assertEquals(WRITES + 1, bodiesAfterTheFormersReturn(seed, story -> {}).size());
+  }
+
+  /** Only then can a former not catch up from the primary's log. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void alsoIfThePrimaryHasHadToTrimItsLog(long seed) {
+    List<String> saved = new ArrayList<>();
+    List<String> left =
+        bodiesAfterTheFormersReturn(
+            seed,
+            story -> {
+              story.runOutOfRoom();
+              saved.addAll(story.client.bodies());
+            });
+
+    assertTrue(saved.size() > WRITES + 1);
+    assertEquals(saved, left);
+  }
+
+  /** The last whole disk is lost in the end. */
+  private static List<String> bodiesAfterTheFormersReturn(long seed, Consumer<Story> before) {
     try (Story story =
         Story.withSmallLog(
             seed,
@@ -72,6 +97,7 @@ class RepairTest {
       story.client.append("in the formers' state");
       formers.forEach(former -> story.stop(former, Machine::kill));
       outgrowTheLog(story);
+      before.accept(story);
       formers.forEach(story::start);
       story.awaitEvent(
           became(Activity.FOLLOWING)
@@ -80,7 +106,7 @@ class RepairTest {
       story.run(ofSeconds(5));
 
       story.wipe(last);
-      assertEquals(WRITES + 1, story.client.bodies().size());
+      return story.client.bodies();
     }
   }
 
