@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.client.Client;
 import dev.understudy.emulator.Machine;
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.operations.OperatorMessage.AskPartition;
 import dev.understudy.protocol.operations.OperatorMessage.PartitionStatus;
@@ -28,6 +29,8 @@ class ConsumersAfterARecoveryTest {
 
   /** It draws four nodes, so that one partition can outlive another. */
   private static final long SEED = 4;
+
+  private static final String NOBODY_IS_TOLD = "^told of .* but was: <\\[\\]>";
 
   private static Set<Integer> membersOf(TwoRegions.Region region, int partition) {
     PartitionStatus status = region.ask(new AskPartition(partition), PartitionStatus.class);
@@ -116,6 +119,45 @@ class ConsumersAfterARecoveryTest {
       regions.run(ofSeconds(20));
 
       assertEquals(emptied, toldPartitions(consumer));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "a group that no partition has looks new", with = NOBODY_IS_TOLD)
+  void aGroupIsToldThoughAllPartitionsWereEmptied() {
+    assertToldOnceCreatedAgain(1, false);
+  }
+
+  @Test
+  @ExpectedToFail(value = "it looks like a creation that was interrupted", with = NOBODY_IS_TOLD)
+  void aGroupIsToldThoughItIsCreatedAgainOnlyAfterASwitch() {
+    assertToldOnceCreatedAgain(PARTITIONS, true);
+  }
+
+  private static void assertToldOnceCreatedAgain(int partitions, boolean switches) {
+    try (TwoRegions regions = new TwoRegions(SEED, partitions, 1)) {
+      TwoRegions.Region source = regions.source;
+      Client client = regions.clientOf(source);
+      create(client, GroupCommand.Start.OLDEST);
+      addToEachKey(regions, client, 1);
+      List<Integer> emptied =
+          source.loseMembers(Partitioning.partitionOf(TestConsumer.GROUP, partitions));
+      source.recover(emptied);
+      addToEachKey(regions, client, 2);
+      if (switches) {
+        regions.finish(regions.enlist(false));
+        regions.finish(regions.switchOver());
+        client = regions.clientOf(regions.standby);
+      }
+
+      create(client, GroupCommand.Start.OLDEST);
+      regions.run(ofSeconds(2));
+      TestConsumer consumer =
+          new TestConsumer(client, Kind.HANDLER, TwoRegions.SERVICE.description());
+      regions.run(ofSeconds(20));
+
+      assertEquals(Tokens.KEYS, consumer.got.stream().filter(got -> got.value().equals(2L)).count());
+      assertEquals(emptied, toldPartitions(consumer), "told of");
     }
   }
 
