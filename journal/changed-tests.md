@@ -690,7 +690,7 @@ Judged by reading 42e7dbce and 4643b5b8, by one that wrote neither. The only lat
 | `BackInTime.awaitsTheCopyOfAFormer` | **A new excuse,** for a keeper that stays while a former copies. The manual said that any node replaces it, and now says otherwise. Writes can be refused during that copy, if the keeper is full. |
 | `DiskHarms` spares a keeper's disk as it does a node's. `Alarms` lets a manager report damage. | **As strict.** Both apply the nodes' rules. |
 
-Since the last node keeps its whole log, three stories first leave its disk short of room, so that it still trims: `theCopyTakesThePlaceOfWhatWasShelvedEachTime`, `oneWhoseLogHasMovedOnSetsItsStateAside` and `aFormerThatIsStillCopyingLosesNoWriteEither`. Their assertions stay. This note is by that change's author.
+Since the last node keeps its whole log, three stories first leave its disk short of room, so that it still trims: `theCopyTakesThePlaceOfWhatWasShelvedEachTime`, `oneWhoseLogHasMovedOnSetsItsStateAside` and `aFormerThatIsStillCopyingLosesNoWriteEither`. They are [judged below](#a-review-of-the-changes-for-streams-and-whole-logs).
 
 ## The checkers that consumer groups and erasure changed
 
@@ -703,3 +703,22 @@ Judged by reading, by one that wrote neither.
 | `EventsInOrder` lets readers pass over a key's events, and call its cursor lost, once an entry has deleted the key's head | **Right, with a gap.** Only erasure deletes a head, so the excuse is new to runs that erase. But it takes the entry's word, and `ErasedForGood` does not ask that other keys keep their rows. `ErasureTest.allThatTheKeyOwnsGoesAndNothingElse` does. |
 | `EventReaders` accepts a feed that ends before its goal, or a cursor beyond its last event | **Right.** Every event in between must have been erased. |
 | `EventReaders` demands no expiry in a partition whose group is behind | **Right.** The manual promises that those events stay, and `Settling` demands that the group catches up. |
+
+## A review of the changes for streams and whole logs
+
+Judged by reading the differences since 52970d7f that the last two sections leave out, by one that wrote none of them. Only what it mended and three guards were run.
+
+| Change | Verdict |
+|---|---|
+| `GivenUpTest.oneWhoseLogHasMovedOn…` and `LogKeeperTest.aFormerThatIsStillCopying…` leave the disk short of room | **Narrower, and mended.** They need that to reach a trimmed log, but their old workloads, which are now the ordinary case, ran nowhere. Each runs again as a story of its own. The second demands every write with no operator. |
+| `ShelvedStateTest.theCopyTakesThePlace…` does the same | **As strict.** It counts copies, and with room there is none. |
+| The guard of `former-reset-too-early` is a new story with a trimmed log. That of `given-up-state-returns` runs at levels 2 and 3. | **Stricter.** Both old stories stay as they were, but no longer met these bugs. Both guards fail with their plants. |
+| The guard of `group-not-told-of-a-recovery` is another story | **As strict.** The plant is the same, the new story fails with it, and the old one stays. |
+| `TokenConsumers` forbids a second id in a planned switch | **Stricter.** It only adds an assertion. |
+| `GroupDeliveries` forgets an untold loss only when a group is created at `OLDEST` | **Stricter:** every start but `AGAIN` did that. The excuse that is left covers [an open bug](bugs/switch-hides-a-recovery-from-a-group.md), so exploration cannot find it. Two marked stories show it. |
+| `Checkers`, `Configurations`, `OnePrimary`, `RowAudit` and `RecoveryOperator` know streams | **As strict without streams,** where each partition is its own head. With them, one excused loss excuses the whole stream, and after a recovery a partition's own history is held only to what was salvageable. The stream's is held to the dry run. No plant shows that these checks work with streams: the only one was not noticed, and was deleted. |
+| `StreamStateTest.aSectionThatDoesNotFollowItsPartitionIsDamage` is gone | **Right.** Such a section now stops only its partition. `BehindPartitionsTest.aPartitionOfAnotherHistoryIsCopiedAlone…` demands that, and an exact repair. |
+| `Seeds.inOrder` runs marked tests' seeds several at a time | **As strict.** The seeds, their order and the assertions stay. What a run throws comes wrapped, so no mark excuses it. |
+| The marked `anArchiveKeepsUpOverLinks…` starts at another timing, and tries 100 and not 10 | **Right.** It keeps an open bug in sight. The first ten timings, which pass, no longer run. |
+| `ClusterStateTest.aLogOfAnotherFormatIsRefused` offers format 5 | **As strict.** That is the first unknown one. |
+| `DecisionsTest`, `DamagedRowsTest`, `WatchdogTest`, `StandInsInTurnTest`, `released-records.txt`, the plant `unknown-copy-deleted` | **As strict.** Names change, helpers are shared, and cases are added. |

@@ -156,7 +156,8 @@ class ConsumersAfterARecoveryTest {
           new TestConsumer(client, Kind.HANDLER, TwoRegions.SERVICE.description());
       regions.run(ofSeconds(20));
 
-      assertEquals(Tokens.KEYS, consumer.got.stream().filter(got -> got.value().equals(2L)).count());
+      assertEquals(
+          Tokens.KEYS, consumer.got.stream().filter(got -> got.value().equals(2L)).count());
       assertEquals(emptied, toldPartitions(consumer), "told of");
     }
   }

@@ -25,7 +25,7 @@ class GivenUpTest {
   @Test
   void aNodeThatRejoinsSetsAsideOnlyWhatFollowsTheFork() {
     try (Story story = new Story(1)) {
-      int away = recoverWithoutThePrimary(story, 0);
+      int away = recoverWithoutThePrimary(story, 0, false);
 
       story.start(away);
       story.awaitWhole(3);
@@ -38,9 +38,23 @@ class GivenUpTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"memory", "disk"})
+  void oneThatHadRoomForItsWholeLogKeepsTheWriteToo(String store) {
+    try (Story story = Story.withSmallLog(1, store, "2KB", "settings.log_bytes", "8KB")) {
+      int away = recoverWithoutThePrimary(story, 60, false);
+
+      story.start(away);
+      story.awaitWhole(3);
+
+      assertEquals(List.of("on three disks"), story.client.bodies());
+      assertTrue(setAsideOn(story, away).contains(LOST));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"memory", "disk"})
   void oneWhoseLogHasMovedOnSetsItsStateAside(String store) {
     try (Story story = Story.withSmallLog(1, store, "2KB", "settings.log_bytes", "8KB")) {
-      int away = recoverWithoutThePrimary(story, 60);
+      int away = recoverWithoutThePrimary(story, 60, true);
 
       story.start(away);
       story.awaitWhole(3);
@@ -75,7 +89,7 @@ class GivenUpTest {
   @MethodSource("moments")
   void aPowerLossAtAnyMomentOfItsReturnLosesNothing(int millis) {
     try (Story story = new Story(millis, "fleet.disk_sync", "30ms")) {
-      int away = recoverWithoutThePrimary(story, 0);
+      int away = recoverWithoutThePrimary(story, 0, false);
 
       story.start(away);
       story.run(ofMillis(millis));
@@ -122,14 +136,14 @@ class GivenUpTest {
     }
   }
 
-  private static int recoverWithoutThePrimary(Story story, int laterWrites) {
+  private static int recoverWithoutThePrimary(Story story, int laterWrites, boolean trims) {
     story.client.append("on three disks");
     int primary = story.primary();
     List<Integer> backups = story.backups();
     backups.forEach(node -> story.stop(node, Machine::kill));
     story.client.append(LOST);
     fill(story, laterWrites);
-    if (laterWrites > 0) {
+    if (trims) {
       story.runOutOfRoom();
     }
     story.cluster.node(story.logKeeper()).hold(Machine::kill);

@@ -290,6 +290,24 @@ class LogKeeperTest {
     }
   }
 
+  /** The last node has kept its log, so the former needs no copy, and nobody needs an operator. */
+  @Test
+  void norDoesOneThatHasMissedAsMuchBesideADiskWithRoom() {
+    try (Story story =
+        Story.withSmallLog(
+            1, "memory", "2KB", "settings.log_bytes", "8KB", "fleet.ballast", "20GB")) {
+      int former = leaveOneNode(story).get(0);
+      int last = story.primary();
+      turnTheLogOver(story);
+      story.start(former);
+      story.run(ofSeconds(5));
+      story.client.append("after its return");
+      List<String> all = story.client.bodies();
+      story.wipe(last);
+      assertEquals(all, story.client.bodies());
+    }
+  }
+
   @Test
   void onlyThePartitionsInWhichAWriteWaitsGetOne() {
     try (Story story = new Story(1, "fleet.partitions", 300)) {
