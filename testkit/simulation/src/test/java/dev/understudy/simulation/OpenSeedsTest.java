@@ -151,13 +151,14 @@ class OpenSeedsTest {
   }
 
   private static void assertNeverShows(String known, long drawn, long first, int timings) {
-    for (long seed = first; seed < first + timings; seed++) {
-      List<String> found = violations(drawn, seed);
-      if (!found.stream().allMatch(each -> each.contains(known))) {
-        throw new IllegalStateException("seed " + seed + ": " + found);
-      }
-      assertEquals(List.of(), found);
-    }
+    Seeds.inOrder(first, timings, seed -> Map.entry(seed, violations(drawn, seed)))
+        .forEach(
+            found -> {
+              if (!found.getValue().stream().allMatch(each -> each.contains(known))) {
+                throw new IllegalStateException("seed " + found);
+              }
+              assertEquals(List.of(), found.getValue());
+            });
   }
 
   private static List<String> violations(long drawn, long seed) {
