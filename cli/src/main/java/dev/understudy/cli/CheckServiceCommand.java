@@ -68,17 +68,31 @@ final class CheckServiceCommand implements Callable<Integer> {
 
     /** Partitions that do not serve cannot be checked, and may need the nodes that start here. */
     void checkStatesIfServing(LocalCluster cluster, Operations operations) throws IOException {
-      if (Operations.isUp(operations.status())) {
+      if (isDue(cluster) && isServing(operations)) {
         checkStates(cluster);
+      }
+    }
+
+    private boolean isDue(LocalCluster cluster) throws IOException {
+      return !isSkipped && !hasPassed && savesStates(cluster.service());
+    }
+
+    /** Managers that have no leader may be waiting for those nodes too. */
+    private static boolean isServing(Operations operations) {
+      try {
+        return Operations.isUp(operations.status());
+      } catch (Failure unanswered) {
+        System.err.println("The stored states were not checked: " + unanswered.getMessage());
+        return false;
       }
     }
 
     /** The partitions must be serving. Code that this release already runs is not checked again. */
     void checkStates(LocalCluster cluster) throws IOException {
-      ServiceOptions service = cluster.service();
-      if (isSkipped || hasPassed || !savesStates(service)) {
+      if (!isDue(cluster)) {
         return;
       }
+      ServiceOptions service = cluster.service();
       Security security = cluster.security(Rights.OPERATOR);
       try (Partitions partitions =
           new Partitions(
