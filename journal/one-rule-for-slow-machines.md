@@ -138,6 +138,26 @@ The model's numbers did not carry over:
 | A receiver with any queue, if it was under 90% busy | Roles moved as a closed loop began. | Its queue must be short. |
 | Releasing the term without asking | Not built. It saves one commit, but the partition would serve nothing while no manager leads. | The primary asks. |
 
+### On nine real nodes
+
+The case `zone+noise` was shortened to 42 s, with two clusters side by side on 14 cores each. Every answer was checked, and no run needed a full copy.
+
+```sh
+TMPDIR=/dev/shm taskset -c 0-13 checks/bench/waits/run zone+noise --seed 1 --warmup 28 --seconds 21 --rate 99674 --set balance_by_wait=true
+```
+
+**The load was lighter than the aim's.** The rate is 57% of the release's peak in the first pair, which ran while the host was busy. The later peaks were 247,000 to 317,000 calls/s, so there it was only 31 to 40%.
+
+| Build, as p99 / longest wait in ms | Seed 1 | Seed 2 | Seed 3 | Medians |
+|---|---|---|---|---|
+| Release 0.6 (90807a49) | 215 / 613, at 57% | 227 / 653 | 219 / 518 | 219 / 613 |
+| 9a70b874, beside the release | 211 / 450, at 57% | 219 / 620 | 228 / 630 | 219 / 620 |
+| 9a70b874 with `balance_by_wait` | 200 / 460 | 230 / 635 | 225 / 492 | 225 / 492 |
+| 9a70b874, beside that | 197 / 452 | 220 / 614 | 213 / 504 | 213 / 504 |
+
+**These runs show no gain,** either over the release or from the setting. With the setting, the longest wait was within 21 ms of its neighbour's, and the p99 was 3 to 12 ms higher. The stops alone would cost a p99 of 150 to 179 ms.
+Every build missed the aim of 600 ms on seed 2. No run had the waits of seconds that the setting is meant for, so they do not show whether it cures those.
+
 ### Why it is off, and what comes next
 
 1. **It moves roles near the peak.** Three equal nodes made no move at 58% and 85%, 13 at 96% and 54 in a closed loop, where the p99 rose from 389 to 426 ms. Of 700 seeds, explored before partitions took their queues along, ten overloads failed only for that, and one failed without the setting too. Queues there differ by chance, so the gain should probably count only beyond their own spread.

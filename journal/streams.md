@@ -234,7 +234,27 @@ the turns of `WaitingPrimaries`, the crowds of `ReadTurns` and `CatchUpPacer`, a
   `LedPartition` is the partition's side, and alone knows that its indexes are the log's. `ReplicaLayersTest` keeps it so. 150 explored seeds had the same trace hashes before and after.
   The protocol's fields and messages still say `partition` for the stream's number.
 - The formats are built, but for the regrouping and the new `Located`. A run of `PartitionRanges` is a growing record of its first partition, its count and how many come before it.
-- **No rate has been measured.** `many-users.toml` with `--set streams=48`, against 24 partitions and against 7,200 without it, is the first thing to run. It decides whether shards are needed for 7,200.
+- **Streams gain 9 to 22% at the peak,** as the next section shows. They have not been timed beside 24 partitions, so it is still open whether 7,200 need shards.
+
+### What a write costs
+
+These are three rounds of `many-users.toml`, shortened to 15 s of warm-up and 20 s of measuring. The three clusters ran side by side on ten cores each, and changed cores after each round.
+The machine ran nothing else, the data was on tmpfs, and every answer was checked. No run reconfigured a partition.
+
+```sh
+TMPDIR=/dev/shm taskset -c 0-9 checks/bench/many-users peak --set workload.warmup=15s --set workload.duration=20s --set streams=48
+```
+
+| Build | Writes/s | Median | p99, ms | Longest wait, ms | Cores that a node's loop; its worker took, in round 3 |
+|---|---|---|---|---|---|
+| Release 0.6 (90807a49) | 76,005; 89,440; 90,754 | 89,440 | 52; 41; 41 | 87; 69; 65 | 0.68; 0.65 |
+| 9a70b874 | 71,747; 86,263; 87,681 | 86,263 | 55; 43; 45 | 90; 71; 69 | 0.72; 0.68 |
+| That, with 48 streams | 87,432; 99,171; 95,244 | 95,244 | 47; 39; 40 | 73; 67; 82 | 0.62; 0.76 |
+
+- **Without streams, 9a70b874 was slower than the release in every round,** by 6, 4 and 3%. That is less than the rounds differ, and its cause was not traced.
+- With streams it took 22, 15 and 9% more writes than without, and 15, 11 and 5% more than the release. The gain is the loop's, whose time for a write fell from 8.2 to 6.3 µs by the medians. The worker's stayed near 8 µs, and it is now the busier thread.
+- On the release, 24 partitions took at least a quarter more writes than 7,200, in other runs. So streams **probably still miss** the aim of 0.92.
+- In the first round, 9a70b874 refused 1,181 calls as overloaded, and 1,432 with streams. The release refused none. That was not traced either.
 
 ### The node (B) and the checkers (D)
 
