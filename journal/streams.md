@@ -252,7 +252,7 @@ TMPDIR=/dev/shm taskset -c 0-9 checks/bench/many-users peak --set workload.warmu
 | That, with 48 streams | 87,432; 99,171; 95,244 | 95,244 | 47; 39; 40 | 73; 67; 82 | 0.62; 0.76 |
 
 - **Without streams, 9a70b874 was slower than the release in every round,** by 6, 4 and 3%. That is less than the rounds differ, and its cause was not traced.
-- With streams it took 22, 15 and 9% more writes than without, and 15, 11 and 5% more than the release. The gain is the loop's, whose time for a write fell from 8.2 to 6.3 µs by the medians. The worker's stayed near 8 µs, and it is now the busier thread.
+- With streams it took 22, 15 and 9% more writes than without, and 15, 11 and 5% more than the release. The gain is the loop's, whose time for a write fell from 8.2 to 6.5 µs by the medians. The worker's stayed near 8 µs, and it is now the busier thread.
 - On the release, 24 partitions took at least a quarter more writes than 7,200, in other runs. So streams **probably still miss** the aim of 0.92.
 - In the first round, 9a70b874 refused 1,181 calls as overloaded, and 1,432 with streams. The release refused none. That was not traced either.
 
