@@ -60,7 +60,8 @@ final class OverloadDraw {
                 peak * dice.pick(2, 2, 4, 10),
                 millis,
                 dice.pick(1, 20, 2000, 2000));
-    Scenario drawn = Scenario.parse(faulty ? toml + fault(dice, millis) : toml);
+    Scenario drawn =
+        StreamDraw.addTo(Scenario.parse(faulty ? toml + fault(dice, millis) : toml), seed);
 
     if (drawn.bursts().get(0).users() == drawn.workload().users() && dice.oneIn(4)) {
       drawn =

@@ -29,7 +29,7 @@ final class ScenarioDraw {
   private static final long LAST_SEED_WITHOUT_CONSUMERS = 1000;
 
   /** Tests and planted bugs rely on what the seeds up to here draw, so new draws begin after it. */
-  private static final long LAST_GUARDED_SEED = 10_000;
+  static final long LAST_GUARDED_SEED = 10_000;
 
   private static final double ANY_NUMBER = 1e9;
 
@@ -142,6 +142,7 @@ final class ScenarioDraw {
     }
     if (base == null) {
       draw.sparseNodes(seed);
+      draw.scenario = StreamDraw.addTo(draw.scenario, seed);
     }
     Scenario drawn = draw.scenario;
     List<Fault> faults = new ArrayList<>(drawn.faults());
