@@ -2,6 +2,7 @@ package dev.understudy.env;
 
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,15 @@ public final class Slots<T> {
     items[number] = null;
     count--;
     return item;
+  }
+
+  /** Visits all items, in no useful order. None may come or go meanwhile. */
+  public void forEach(Consumer<T> action) {
+    for (int number = 0; number < links.length; number++) {
+      if (items[number] != null) {
+        action.accept(get(number));
+      }
+    }
   }
 
   /** Items in the order of their coming. It must be emptied before it is let go. */

@@ -51,6 +51,9 @@ public final class CallHost {
   /** For the loop only. */
   final Slots<CallToRead> heldReads = new Slots<>();
 
+  /** For the loop only: each partition's newest write that waits to run alone, if it has one. */
+  final Slots<CallToWrite> lastQueuedWrites = new Slots<>();
+
   /** Only the worker changes it. */
   final Slots<Entry> pendingEntries = new Slots<>();
 
@@ -111,7 +114,7 @@ public final class CallHost {
     long now = host.env().nanos();
     if (now >= reviewGrowthAtNanos) {
       reviewGrowthAtNanos = now + GROWTH_GAP_NANOS;
-      running.forEach(StoreCalls::reviewGrowth);
+      lastQueuedWrites.forEach(CallToWrite::reviewGrowth);
     }
   }
 

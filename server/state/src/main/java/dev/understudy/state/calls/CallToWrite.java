@@ -2,7 +2,6 @@ package dev.understudy.state.calls;
 
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
-import dev.understudy.state.Growth;
 import dev.understudy.state.PartitionState.Completed;
 import dev.understudy.state.machine.PartitionMachine;
 import java.util.Objects;
@@ -45,8 +44,8 @@ final class CallToWrite extends CallJob {
             + super.warmOutcome();
   }
 
-  Growth growth() {
-    return then.growth();
+  void reviewGrowth() {
+    calls.setGrowth(then.growth());
   }
 
   @Override

@@ -50,8 +50,8 @@ public final class StoreCalls {
   private Mode mode = Mode.OPEN;
   private volatile boolean closed;
 
-  /** The newest of the writes that wait to run alone, and what all of those may add. */
-  private @Nullable CallToWrite lastQueued;
+  /** The slot of the newest of the writes that wait to run alone, and what all of those may add. */
+  private int lastQueued = Slots.NONE;
 
   private volatile Growth growth = Growth.ANY;
 
@@ -210,21 +210,28 @@ public final class StoreCalls {
     } else {
       CallToWrite call =
           new CallToWrite(this, runner(), Request.toWrite(draft, write), verdict, then);
-      lastQueued = call;
-      reviewGrowth();
+      forgetLastQueued();
+      lastQueued = shared.lastQueuedWrites.add(call);
+      call.reviewGrowth();
       shared.queue.add(call);
     }
   }
 
   void onRan(CallToWrite call) {
-    if (call == lastQueued) {
-      lastQueued = null;
+    if (lastQueued != Slots.NONE && call == shared.lastQueuedWrites.get(lastQueued)) {
+      forgetLastQueued();
     }
     shared.reviewGrowth();
   }
 
-  void reviewGrowth() {
-    Growth allowed = lastQueued == null ? growth : lastQueued.growth();
+  private void forgetLastQueued() {
+    if (lastQueued != Slots.NONE) {
+      shared.lastQueuedWrites.remove(lastQueued);
+      lastQueued = Slots.NONE;
+    }
+  }
+
+  void setGrowth(Growth allowed) {
     if (allowed != growth) {
       growth = allowed;
     }
@@ -309,7 +316,7 @@ public final class StoreCalls {
       shared.running.remove(this);
     }
     runnerTerm = 0;
-    lastQueued = null;
+    forgetLastQueued();
   }
 
   private void afterApplying(Entry entry, @Nullable Runner ranBy) {

@@ -5,6 +5,9 @@ import dev.understudy.protocol.wire.Checksums;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -26,6 +29,9 @@ public final class Parity {
 
   private static final int FORMAT = 1;
   private static final int HEAD_BYTES = 1 + Integer.BYTES;
+
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
   private final byte[] sum = new byte[SECTOR_BYTES];
   private final CRC32C checksum = new CRC32C();
@@ -134,7 +140,13 @@ public final class Parity {
   }
 
   private static void xor(byte[] from, int fromAt, byte[] into, int intoAt, int count) {
-    for (int i = 0; i < count; i++) {
+    int i = 0;
+    // The compiler would go byte by byte, since the two arrays may be the same.
+    for (; i <= count - Long.BYTES; i += Long.BYTES) {
+      long sum = (long) WORD.get(into, intoAt + i) ^ (long) WORD.get(from, fromAt + i);
+      WORD.set(into, intoAt + i, sum);
+    }
+    for (; i < count; i++) {
       into[intoAt + i] ^= from[fromAt + i];
     }
   }
