@@ -148,6 +148,38 @@ class WatchesTest {
   }
 
   @Test
+  void aWriteThatRanWhileNobodyWatchedIsNotSkipped() {
+    try (Story story = story()) {
+      StoryClient leaving = new StoryClient(story);
+      StoryClient coming = new StoryClient(story);
+      Follower before = follow(story, leaving);
+      assertArrives(story, before, "first", ofMillis(1));
+      coming.bodies();
+      Machine backup = story.node(story.backups().get(0));
+
+      backup.pause();
+      story.client.sendAppend("watched");
+      story.run(ofMillis(2));
+      leaving.machine.kill();
+      story.run(ofMillis(30));
+      story.client.sendAppend("unwatched");
+      story.run(ofMillis(2));
+      Follower brief = new Follower(coming.client, Story.USER, before.cursors.get(0));
+      story.run(ofMillis(2));
+      // Its client keeps the pushes for the next reader.
+      brief.stop();
+      story.client.sendAppend("watched again");
+      story.run(ofMillis(2));
+      backup.resume();
+      story.run(ofMillis(20));
+      Follower after = new Follower(coming.client, Story.USER, before.cursors.get(0));
+      story.run(ofSeconds(1));
+
+      assertEquals(List.of("watched", "unwatched", "watched again"), bodies(after));
+    }
+  }
+
+  @Test
   void nothingIsShownBeforeItIsCommitted() {
     try (Story story = story()) {
       Follower follower = follow(story, new StoryClient(story));

@@ -102,6 +102,10 @@ final class PartitionWatchers implements SystemWork {
   private void count(int change) {
     watches += change;
     all.freeBytes -= (long) change * Watchers.BYTES_A_WATCH;
+    if (watches == 0) {
+      // The next entries are not kept, and a later watcher must not get those around that gap.
+      uncommitted.clear();
+    }
   }
 
   /** Has its watchers check their route, if it may have a successor or has a new backup. */
@@ -205,7 +209,6 @@ final class PartitionWatchers implements SystemWork {
 
   private void dropAll() {
     count(-watches);
-    uncommitted.clear();
     members.forEach(watcher -> watcher.onTermEnded(this));
     List.copyOf(members).forEach(this::leave);
     firsts.clear();
