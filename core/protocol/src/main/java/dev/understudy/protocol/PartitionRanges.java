@@ -83,6 +83,20 @@ public record PartitionRanges(List<Run> runs) {
     return -1;
   }
 
+  /** The partition before which so many of the set come. */
+  public int at(int index) {
+    int low = 0;
+    for (int high = runs.size() - 1; low < high; ) {
+      int middle = (low + high + 1) >>> 1;
+      if (runs.get(middle).before <= index) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return runs.get(low).first + index - runs.get(low).before;
+  }
+
   /** In ascending order. */
   public IntStream stream() {
     return runs.stream().flatMapToInt(run -> IntStream.range(run.first, run.first + run.count));

@@ -69,6 +69,7 @@ final class HeapRig implements AutoCloseable {
   private final @Nullable DiskStore store;
   private final Map<Integer, Node> running = new HashMap<>();
   private final int size;
+  private final int streams;
   private final BoundService contract;
   private final List<Address> managers;
   private final Client client;
@@ -85,17 +86,22 @@ final class HeapRig implements AutoCloseable {
 
   /** With so many partitions, each on so many of the nodes. */
   HeapRig(BoundService contract, Service first, int partitions, int replicas) {
-    this(contract, first, partitions, replicas, 3, false);
+    this(contract, first, partitions, replicas, 3, false, 0);
   }
 
   /** With the disk store, and so many partitions, each on one of the nodes. */
   static HeapRig onDisks(BoundService service, int partitions) {
-    return new HeapRig(service, service, partitions, 1, 3, true);
+    return new HeapRig(service, service, partitions, 1, 3, true, 0);
+  }
+
+  /** With so many partitions in three streams, each on all nodes. */
+  static HeapRig inStreams(BoundService service, int partitions) {
+    return new HeapRig(service, service, partitions, 3, 3, true, 3);
   }
 
   /** With so many partitions on twice as many nodes, most of which share none. */
   static HeapRig inAFleet(BoundService service, int partitions) {
-    return new HeapRig(service, service, partitions, 3, 2 * partitions, false);
+    return new HeapRig(service, service, partitions, 3, 2 * partitions, false, 0);
   }
 
   private HeapRig(
@@ -104,7 +110,9 @@ final class HeapRig implements AutoCloseable {
       int partitions,
       int replicas,
       int size,
-      boolean onDisks) {
+      boolean onDisks,
+      int streams) {
+    this.streams = streams;
     this.size = size;
     store = onDisks ? new DiskStore(1) : null;
     this.contract = contract;
@@ -135,7 +143,8 @@ final class HeapRig implements AutoCloseable {
             0,
             manager.address(),
             managers,
-            Tuning.plan(SETTINGS, partitions, replicas, size),
+            Tuning.plan(
+                new Settings(Map.of("streams", (long) streams)), partitions, replicas, size),
             Tuning.policy(SETTINGS),
             0);
     new EmulatedLogKeeper(manager, options, SETTINGS, loop -> Observer.NONE)

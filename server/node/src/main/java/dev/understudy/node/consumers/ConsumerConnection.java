@@ -6,8 +6,8 @@ import dev.understudy.service.consumers.ConsumerMessage;
 import dev.understudy.service.consumers.EventId;
 import dev.understudy.service.consumers.GroupCommand;
 import dev.understudy.service.consumers.SetAsideEvent;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +24,7 @@ final class ConsumerConnection implements Channel.Handler<ConsumerMessage> {
   private final ConsumerGroups all;
   private final Map<Integer, Member> members = new LinkedHashMap<>();
   private @Nullable Channel<ConsumerMessage> channel;
-  private @Nullable List<Integer> toldPartitions;
+  private @Nullable BitSet toldPartitions;
 
   ConsumerConnection(ConsumerGroups all) {
     this.all = all;
@@ -97,11 +97,13 @@ final class ConsumerConnection implements Channel.Handler<ConsumerMessage> {
     member.queue.join(member);
   }
 
-  void pulse(List<Integer> served) {
+  void pulse(BitSet served) {
     if (all.parts.clock().awakeNanos() - heardNanos > SILENCE_NANOS) {
       close();
     } else {
-      send(new ConsumerMessage.Pulse(served.equals(toldPartitions) ? null : served));
+      send(
+          new ConsumerMessage.Pulse(
+              served.equals(toldPartitions) ? null : served.stream().boxed().toList()));
       toldPartitions = served;
     }
   }

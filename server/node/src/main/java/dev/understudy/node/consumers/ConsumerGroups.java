@@ -8,12 +8,14 @@ import dev.understudy.protocol.GroupLag;
 import dev.understudy.protocol.wire.Family;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.service.consumers.ConsumerMessage;
-import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The consumer groups of one loop, and the clients that read them. */
 public final class ConsumerGroups {
@@ -33,6 +35,7 @@ public final class ConsumerGroups {
   final Map<String, GroupQueue> queues = new LinkedHashMap<>();
   final Set<ConsumerConnection> connections = new LinkedHashSet<>();
 
+  private final Replicas replicas;
   private final Set<PartitionGroups> partitions = new LinkedHashSet<>();
   private final Set<PartitionGroups> unlisted = new LinkedHashSet<>();
 
@@ -44,6 +47,7 @@ public final class ConsumerGroups {
 
   public ConsumerGroups(NodeParts parts, Replicas replicas) {
     this.parts = parts;
+    this.replicas = replicas;
     pulsedNanos = parts.env().nanos();
     replicas.addWork(this::onTermBegun);
     parts
@@ -65,10 +69,17 @@ public final class ConsumerGroups {
   /** Of the partitions that it leads, by name. */
   public List<GroupLag> lags() {
     long nowMillis = parts.clock().wallMillis();
-    return GroupLag.merge(
-        queues.values().stream()
-            .flatMap(queue -> queue.partitions.values().stream())
-            .map(progress -> progress.lag(nowMillis)));
+    return GroupLag.merge(queues.values().stream().flatMap(queue -> lagsOf(queue, nowMillis)));
+  }
+
+  private static Stream<GroupLag> lagsOf(GroupQueue queue, long nowMillis) {
+    return Stream.concat(
+        queue.partitions.values().stream().map(progress -> progress.lag(nowMillis)),
+        Stream.ofNullable(queue.restsIn.isEmpty() ? null : new GroupLag(queue.name, 0, 0, 0, 0)));
+  }
+
+  boolean hasGroupsAtRestIn(int partition) {
+    return queues.values().stream().anyMatch(queue -> queue.restsIn.get(partition));
   }
 
   long cluster() {
@@ -82,7 +93,9 @@ public final class ConsumerGroups {
   private PartitionGroups onTermBegun(PrimaryTerm term) {
     PartitionGroups partition = new PartitionGroups(this, term);
     partitions.add(partition);
-    unlisted.add(partition);
+    if (!partition.isCurrent()) {
+      unlisted.add(partition);
+    }
     return partition;
   }
 
@@ -101,6 +114,10 @@ public final class ConsumerGroups {
     unsaved.putIfAbsent(progress, parts.clock().turnNanos());
   }
 
+  boolean isUnsaved(GroupProgress progress) {
+    return unsaved.containsKey(progress);
+  }
+
   void cancelSave(GroupProgress progress) {
     unsaved.remove(progress);
   }
@@ -115,7 +132,11 @@ public final class ConsumerGroups {
                 unlisted.add(partition);
               }
             });
-    queues.values().removeIf(queue -> queue.partitions.isEmpty() && queue.members.isEmpty());
+    queues
+        .values()
+        .removeIf(
+            queue ->
+                queue.partitions.isEmpty() && queue.restsIn.isEmpty() && queue.members.isEmpty());
     queues.values().forEach(GroupQueue::onTick);
     List<GroupProgress> due =
         unsaved.entrySet().stream()
@@ -125,35 +146,67 @@ public final class ConsumerGroups {
             .toList();
     due.forEach(unsaved::remove);
     due.forEach(GroupProgress::save);
-    if (now - pulsedNanos >= ConsumerMessage.PULSE_NANOS && !connections.isEmpty()) {
+    if (now - pulsedNanos >= ConsumerMessage.PULSE_NANOS) {
       pulsedNanos = now;
-      List<Integer> served = servedPartitions();
-      List.copyOf(connections).forEach(connection -> connection.pulse(served));
-      queues.values().forEach(this::tellOfLacking);
+      queues.values().forEach(this::forgetPartitionsLedElsewhere);
+      if (!connections.isEmpty()) {
+        BitSet resting = restingPartitions();
+        BitSet served = servedBeside(resting);
+        List.copyOf(connections).forEach(connection -> connection.pulse(served));
+        queues.values().forEach(queue -> tellOfLacking(queue, resting));
+      }
     }
   }
 
-  /** A primary that is cut off from its peers must not keep consumers from looking for the next. */
-  List<Integer> servedPartitions() {
+  private void forgetPartitionsLedElsewhere(GroupQueue queue) {
+    if (!queue.restsIn.isEmpty()) {
+      BitSet led = new BitSet();
+      replicas.forEachLed((primary, ofPrimary) -> ofPrimary.addResting(led));
+      partitions.forEach(each -> led.set(each.term.partition()));
+      queue.restsIn.and(led);
+    }
+  }
+
+  BitSet servedPartitions() {
+    return servedBeside(restingPartitions());
+  }
+
+  private BitSet restingPartitions() {
     long now = parts.clock().turnNanos();
-    List<Integer> served = new ArrayList<>();
+    BitSet resting = new BitSet();
+    replicas.forEachLed(
+        (primary, ofPrimary) -> {
+          if (PrimaryTerm.wasSoleAt(primary, now - ConsumerMessage.PULSE_NANOS, now)) {
+            ofPrimary.addResting(resting);
+          }
+        });
+    return resting;
+  }
+
+  private BitSet servedBeside(BitSet resting) {
+    long now = parts.clock().turnNanos();
+    BitSet served = (BitSet) resting.clone();
     for (PartitionGroups each : partitions) {
-      if (each.isListed() && each.term.wasSolePrimaryAt(now - ConsumerMessage.PULSE_NANOS, now)) {
-        served.add(each.term.partition());
+      // A primary that is cut off from its peers must not keep consumers from looking for the next.
+      if (each.isServed() && each.term.wasSolePrimaryAt(now - ConsumerMessage.PULSE_NANOS, now)) {
+        served.set(each.term.partition());
       }
     }
     return served;
   }
 
   /** The group has been destroyed, or a recovery has taken its creation back. */
-  private void tellOfLacking(GroupQueue queue) {
-    if (!queue.members.isEmpty() && queue.partitions.size() < partitions.size()) {
-      List<Integer> lacking =
+  private void tellOfLacking(GroupQueue queue, BitSet resting) {
+    if (!queue.members.isEmpty()) {
+      IntStream inUse =
           partitions.stream()
               .filter(PartitionGroups::isCurrent)
-              .map(each -> each.term.partition())
-              .filter(partition -> !queue.partitions.containsKey(partition))
+              .mapToInt(each -> each.term.partition())
+              .filter(partition -> !queue.partitions.containsKey(partition));
+      List<Integer> lacking =
+          IntStream.concat(inUse, resting.stream().filter(each -> !queue.restsIn.get(each)))
               .limit(MOST_LACKING)
+              .boxed()
               .toList();
       for (Member member : lacking.isEmpty() ? Set.<Member>of() : queue.members) {
         member.connection.send(new ConsumerMessage.Lacking(member.number, lacking));

@@ -376,6 +376,19 @@ final class GroupProgress {
     onMoved();
   }
 
+  /** Whether its stored position says all that there is to say. */
+  boolean isIdle() {
+    return keys.isEmpty()
+        && retries.isEmpty()
+        && next == null
+        && read == null
+        && savingIndex == 0
+        && setAside == 0
+        && dropped == 0
+        && !tookBack
+        && !queue.all.isUnsaved(this);
+  }
+
   GroupLag lag(long nowMillis) {
     long oldestMillis =
         Stream.concat(keys.values().stream().map(KeyBacklog::owedAfter), Stream.ofNullable(next))

@@ -6,6 +6,7 @@ import dev.understudy.service.consumers.ConsumerMessage.Delivery;
 import dev.understudy.service.consumers.EventId;
 import dev.understudy.service.events.StoredEvent;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -31,6 +32,10 @@ final class GroupQueue {
   final ConsumerGroups all;
   final String name;
   final Map<Integer, GroupProgress> partitions = new LinkedHashMap<>();
+
+  /** The partitions that had the group when they last began to rest. */
+  final BitSet restsIn = new BitSet(0);
+
   final Set<Member> members = new LinkedHashSet<>();
 
   /** The keys that any consumer may take. */

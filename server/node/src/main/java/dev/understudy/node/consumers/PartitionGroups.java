@@ -51,10 +51,13 @@ final class PartitionGroups implements SystemWork {
   PartitionGroups(ConsumerGroups all, PrimaryTerm term) {
     this.all = all;
     this.term = term;
+    isListed = term.hasRested() && !all.hasGroupsAtRestIn(term.partition());
+    isListingDue = !isListed;
   }
 
-  boolean isListed() {
-    return isListed;
+  /** Whether consumers need not wait for it before they say that there is nothing to take. */
+  boolean isServed() {
+    return isListed || (term.hasRested() && resets == 0);
   }
 
   /** Whether the groups that it knows are all that its committed rows have. */
@@ -108,6 +111,7 @@ final class PartitionGroups implements SystemWork {
 
   private void take(List<ListGroups.Group> stored) {
     isListed = true;
+    all.queues.values().forEach(queue -> queue.restsIn.clear(term.partition()));
     List<GroupProgress> former = groups;
     groups = new ArrayList<>(stored.size());
     for (ListGroups.Group group : stored) {
@@ -181,6 +185,17 @@ final class PartitionGroups implements SystemWork {
     uncommitted.clear();
     latest = Cursor.OLDEST;
     isListed = false;
+  }
+
+  @Override
+  public long idleUntilMillis() {
+    return isCurrent() && groups.stream().allMatch(GroupProgress::isIdle) ? NEVER : 0;
+  }
+
+  @Override
+  public void rest() {
+    groups.forEach(group -> group.queue.restsIn.set(term.partition()));
+    abandon();
   }
 
   @Override

@@ -133,6 +133,10 @@ final class JamFeeders implements OutboxTable.Watcher {
     return untilNanos - office.env.nanos();
   }
 
+  boolean isIdle() {
+    return !isTelling;
+  }
+
   void forget() {
     jammedTargets.clear();
     fedKeysByTarget.clear();

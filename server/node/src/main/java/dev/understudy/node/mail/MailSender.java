@@ -59,6 +59,7 @@ final class MailSender implements OutboxTable.Watcher {
   MailSender(PostOffice office, PrimaryTerm primaryTerm) {
     this.office = office;
     this.primaryTerm = primaryTerm;
+    survey = primaryTerm.hasRested() ? null : survey;
   }
 
   void onRan(Entry entry) {
@@ -176,6 +177,10 @@ final class MailSender implements OutboxTable.Watcher {
 
   long waitingMessages() {
     return streams.values().stream().mapToLong(stream -> stream.messages).sum();
+  }
+
+  boolean isIdle() {
+    return survey == null && streams.isEmpty() && settling == null;
   }
 
   void abandon() {

@@ -134,6 +134,7 @@ public final class PostOffice {
 
   private void onMessage(MailMessage message, MessageRouter.Way back) {
     if (message instanceof MailMessage.Batch batch) {
+      replicas.bringIntoUse(batch.target());
       Desk desk = desks.get(batch.target());
       if (desk != null) {
         desk.recipient.onBatch(batch, back);
@@ -153,7 +154,7 @@ public final class PostOffice {
       int partition = probe.partition();
       back.send(
           new MailMessage.Whereabouts(
-              replicas.located(partition), self, desks.containsKey(partition), probe.detour()));
+              replicas.located(partition), self, replicas.leads(partition), probe.detour()));
     } else if (message instanceof MailMessage.Whereabouts answer) {
       onHeard(answer.node());
       searches.onAnswer(answer);
@@ -218,6 +219,16 @@ public final class PostOffice {
     public void onApplied(long index) {
       sender.onApplied(index);
       recipient.onApplied(index);
+    }
+
+    @Override
+    public boolean awaitsTheState() {
+      return recipient.awaitsTheState();
+    }
+
+    @Override
+    public long idleUntilMillis() {
+      return sender.isIdle() && recipient.isIdle() && feeders.isIdle() ? NEVER : 0;
     }
 
     @Override

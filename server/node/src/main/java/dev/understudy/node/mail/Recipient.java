@@ -68,6 +68,16 @@ final class Recipient {
       arrival.answer(MailMessage.Outcome.REFUSED);
     }
     logMore();
+    primaryTerm.awaitTheState();
+  }
+
+  /** Whether only another partition's commit, or a state that is ready again, lets it go on. */
+  boolean awaitsTheState() {
+    return !unlogged.isEmpty() && running.isEmpty() && uncommitted.isEmpty() && !awaitsTurn;
+  }
+
+  boolean isIdle() {
+    return bySource.isEmpty();
   }
 
   private void logMore() {
@@ -93,6 +103,7 @@ final class Recipient {
         unlogged.remove();
       }
     }
+    primaryTerm.awaitTheState();
   }
 
   void onOutcome(Entry own, long index) {

@@ -2,6 +2,7 @@ package dev.understudy.node.replica;
 
 import dev.understudy.node.replica.admission.Admission;
 import dev.understudy.node.replica.due.StrandedCalls;
+import dev.understudy.node.replica.due.SystemWork;
 import dev.understudy.node.replica.protocol.Primary;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Entries;
@@ -21,10 +22,16 @@ public abstract sealed class LedPartition permits LonePartition, PartitionInStre
   public final PartitionCalls state;
   public final Admission.Allowance allowance;
   public final Writes writes;
+
+  /** What {@link SystemWork#idleUntilMillis} said when it last rested, or 0 if nothing is known. */
+  public long knownIdleUntilMillis;
+
   final Reads reads;
   final StrandedCalls strandedCalls;
 
-  LedPartition(Replicas node, Primary primary, int number, PartitionCalls state) {
+  LedPartition(
+      Replicas node, Primary primary, int number, PartitionCalls state, long knownIdleUntilMillis) {
+    this.knownIdleUntilMillis = knownIdleUntilMillis;
     this.node = node;
     this.primary = primary;
     this.number = number;
@@ -99,6 +106,9 @@ public abstract sealed class LedPartition permits LonePartition, PartitionInStre
 
   /** Something here may wait for the state, a lease or a commit. */
   abstract void watch();
+
+  /** Has its work told of each commit of the primary's, for as long as it waits. */
+  public void awaitTheState() {}
 
   /** So many more writes are taken and not answered. */
   void countWrites(int more) {}

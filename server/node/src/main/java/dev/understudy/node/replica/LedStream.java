@@ -3,17 +3,16 @@ package dev.understudy.node.replica;
 import dev.understudy.node.replica.protocol.Primary;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
-import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.Section;
 import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.state.PartitionCalls;
 import dev.understudy.state.ReplicatedState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -26,11 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class LedStream implements LedPartitions {
   final Replicas node;
   final Primary primary;
-  private final PartitionRanges partitions;
-
-  /** Null for each that has not been used in this term. */
-  private final @Nullable PartitionInStream[] used;
-
+  private final PartitionsInUse inUse;
   private final Set<PartitionInStream> waiting = new LinkedHashSet<>();
   private final ArrayDeque<PartitionInStream> ran = new ArrayDeque<>();
   private final ArrayDeque<Logged> uncommitted = new ArrayDeque<>();
@@ -43,43 +38,64 @@ final class LedStream implements LedPartitions {
   private long leadingSinceNanos;
   private boolean hasBegunServing;
 
-  /** Whether work of the node's own may have waited for the state, in any partition. */
-  private boolean hasBecomeReady;
-
   /** A section, in the stream's entry with that index. */
   private record Logged(long index, PartitionInStream partition, long lastOwnIndex) {}
 
   LedStream(Replicas node, Primary primary) {
     this.node = node;
     this.primary = primary;
-    partitions = primary.replica.config().partitions();
-    used = new PartitionInStream[partitions.size()];
-    if (node.hasWorkForEveryPartition()) {
-      forEach(unused -> {});
-    }
+    inUse = new PartitionsInUse(this, primary.replica.config().partitions());
+    node.sweeps.add(inUse);
   }
 
   @Override
   public @Nullable PartitionInStream get(int partition) {
-    int slot = partitions.indexOf(partition);
-    PartitionInStream found = slot < 0 ? null : used[slot];
-    if (slot >= 0 && found == null) {
-      found = new PartitionInStream(this, partition, node.parts.state().inStream(partition));
-      used[slot] = found;
-      if (leadingSinceNanos != 0) {
-        found.writes.onLeading(leadingSinceNanos, false);
-      }
-    }
-    return found;
+    return inUse.use(partition);
   }
 
   @Override
-  public void forEach(Consumer<LedPartition> action) {
-    partitions.stream().forEach(each -> action.accept(Objects.requireNonNull(get(each))));
+  public void onNewWork(Consumer<LedPartition> action) {
+    inUse.all().toList().forEach(action);
+    inUse.forgetIdleTimes();
+    node.sweeps.sweepSoon(inUse);
   }
 
-  private Stream<PartitionInStream> used() {
-    return Arrays.stream(used).filter(Objects::nonNull);
+  @Override
+  public int trySetIdWindow(int millis) {
+    inUse.setIdWindow(millis);
+    return millis;
+  }
+
+  @Override
+  public void addResting(BitSet partitions) {
+    inUse.addResting(partitions);
+  }
+
+  long leadingSinceNanos() {
+    return leadingSinceNanos;
+  }
+
+  boolean hasBegunServing() {
+    return hasBegunServing;
+  }
+
+  /** Whether the node's own work could run, or would be a reason to go on alone. */
+  boolean mayWake() {
+    return hasEarlierTerms() && (hasBegunServing || looksForStrandedCalls());
+  }
+
+  private boolean looksForStrandedCalls() {
+    return node.hasLaterCalls
+        && primary.commitWait.decidesOnGoingAlone()
+        && primary.commitWait.nanos() == 0;
+  }
+
+  /**
+   * Readers take a partition whose last entry is from before a recovery for one that has forked.
+   */
+  boolean awaitsOpening(PartitionCalls.InStream state) {
+    long forcedAt = primary.replica.config().forcedAt();
+    return forcedAt != 0 && state.appliedTerm() < forcedAt;
   }
 
   /** Those with calls that are not at a worker. One may come several times. */
@@ -106,16 +122,19 @@ final class LedStream implements LedPartitions {
     openWrites += more;
   }
 
-  /** Whether the state has been given all that was logged before this term. */
+  /**
+   * Whether the state has been given all that was logged before this term, or by those that rest.
+   */
   boolean hasEarlierTerms() {
     ReplicatedState state = primary.replica.state;
-    return state.exists() && state.appliedIndex() >= primary.firstIndex() - 1;
+    return state.exists()
+        && state.appliedIndex() >= Math.max(primary.firstIndex() - 1, inUse.restedAtIndex());
   }
 
   @Override
   public void onLeading() {
     leadingSinceNanos = node.parts.clock().turnNanos();
-    used().forEach(each -> each.writes.onLeading(leadingSinceNanos, false));
+    inUse.all().forEach(each -> each.writes.onLeading(leadingSinceNanos, false));
   }
 
   void logSoon(PartitionInStream partition) {
@@ -165,39 +184,13 @@ final class LedStream implements LedPartitions {
     while (!uncommitted.isEmpty() && uncommitted.element().index <= index) {
       Logged logged = uncommitted.remove();
       logged.partition.onCommitted(logged.lastOwnIndex);
-      if (logged.partition.waits()) {
-        watch(logged.partition);
-      }
     }
-    boolean beginsServing =
-        !hasBegunServing && primary.isServing() && index >= primary.firstIndex();
-    boolean visitsAll = beginsServing || hasBecomeReady;
-    hasBegunServing |= beginsServing;
-    hasBecomeReady = false;
-    if (beginsServing) {
-      openRecovered();
-    }
-    if (visitsAll && node.hasWorkForEveryPartition()) {
-      used().forEach(PartitionInStream::onApplied);
+    if (!hasBegunServing && primary.isServing() && index >= primary.firstIndex()) {
+      hasBegunServing = true;
+      inUse.all().forEach(PartitionInStream::onApplied);
+      node.sweeps.sweepSoon(inUse);
     }
     forEachWaiting(PartitionInStream::onApplied);
-  }
-
-  /**
-   * Readers take a partition whose last entry is from before a recovery for one that has forked.
-   */
-  private void openRecovered() {
-    long forcedAt = primary.replica.config().forcedAt();
-    if (forcedAt != 0) {
-      partitions.stream()
-          .filter(each -> node.parts.state().inStream(each).appliedTerm() < forcedAt)
-          .forEach(each -> Objects.requireNonNull(get(each)).writes.openIfItCan());
-    }
-  }
-
-  @Override
-  public void onReady() {
-    hasBecomeReady = true;
   }
 
   @Override
@@ -212,8 +205,8 @@ final class LedStream implements LedPartitions {
 
   @Override
   public void lookForStrandedCalls(long nowNanos) {
-    if (node.hasLaterCalls && primary.commitWait.decidesOnGoingAlone()) {
-      used().forEach(each -> each.strandedCalls.onTick(nowNanos));
+    if (looksForStrandedCalls()) {
+      inUse.all().forEach(each -> each.strandedCalls.onTick(nowNanos));
     }
   }
 
@@ -227,7 +220,9 @@ final class LedStream implements LedPartitions {
 
   @Override
   public void abandon() {
-    used()
+    node.sweeps.remove(inUse);
+    inUse
+        .all()
         .forEach(
             each -> {
               each.writes.abandon();

@@ -16,7 +16,8 @@ final class LonePartition extends LedPartition implements LedPartitions {
         node,
         primary,
         primary.replica.partition,
-        node.parts.state().partition(primary.replica.partition));
+        node.parts.state().partition(primary.replica.partition),
+        0);
     replica = primary.replica;
   }
 
@@ -26,8 +27,13 @@ final class LonePartition extends LedPartition implements LedPartitions {
   }
 
   @Override
-  public void forEach(Consumer<LedPartition> action) {
+  public void onNewWork(Consumer<LedPartition> action) {
     action.accept(this);
+  }
+
+  @Override
+  public int trySetIdWindow(int millis) {
+    return writes.trySetIdWindow(millis);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.understudy.node.replica;
 
+import dev.understudy.node.replica.due.SystemWork;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Section;
 import dev.understudy.state.PartitionCalls;
@@ -16,8 +17,9 @@ final class PartitionInStream extends LedPartition {
   /** Its last entry that the stream has committed in this term. The state may be behind it. */
   private long committedIndex;
 
-  PartitionInStream(LedStream stream, int number, PartitionCalls.InStream state) {
-    super(stream.node, stream.primary, number, state);
+  PartitionInStream(
+      LedStream stream, int number, PartitionCalls.InStream state, long knownIdleUntilMillis) {
+    super(stream.node, stream.primary, number, state, knownIdleUntilMillis);
     this.stream = stream;
     applied = state;
   }
@@ -77,6 +79,13 @@ final class PartitionInStream extends LedPartition {
   }
 
   @Override
+  public void awaitTheState() {
+    if (waits()) {
+      watch();
+    }
+  }
+
+  @Override
   void countWrites(int more) {
     stream.countWrites(more);
   }
@@ -87,11 +96,26 @@ final class PartitionInStream extends LedPartition {
   }
 
   void onApplied() {
+    if (stream.hasBegunServing() && stream.awaitsOpening(applied)) {
+      writes.openIfItCan();
+    }
     writes.onApplied(state.appliedIndex());
+    awaitTheState();
   }
 
   /** Whether it needs a visit that no commit of its own will bring. */
   boolean waits() {
-    return !reads.isEmpty() || writes.hasUnnumbered() || state.appliedIndex() < committedIndex;
+    return !reads.isEmpty()
+        || writes.awaitsTheState()
+        || state.appliedIndex() < committedIndex
+        || (!writes.isOpened() && stream.awaitsOpening(applied));
+  }
+
+  /** As {@link SystemWork#idleUntilMillis}, for all that it does. */
+  long idleUntilMillis() {
+    // Each call that has been taken holds some of the allowance.
+    return stream.hasBegunServing() && allowance.bytes() == 0 && !waits()
+        ? writes.idleUntilMillis()
+        : 0;
   }
 }

@@ -50,6 +50,7 @@ public final class Replicas {
   public final HeapBudget budget;
   public final Admission admission;
   public final DueTurns dueTurns;
+  final StreamSweeps sweeps;
   final LargeResults largeResults;
   final Slots<Writes.Taken> takenWrites = new Slots<>();
   final Slots<Reads.Taken> takenReads = new Slots<>();
@@ -87,6 +88,7 @@ public final class Replicas {
     this.budget = budget;
     admission = new Admission(budget.requestBytes());
     dueTurns = new DueTurns(parts.env());
+    sweeps = new StreamSweeps(this);
     largeResults = new LargeResults(parts.state());
     host =
         new ReplicaHost(
@@ -165,9 +167,16 @@ public final class Replicas {
   }
 
   private void add(Function<LedPartition, SystemWork> start) {
-    // A partition that this brings into use must not get the work twice.
-    forEachLed(led -> led.writes.addWork(start.apply(led)));
+    forEachInUse(
+        led -> {
+          led.knownIdleUntilMillis = 0;
+          led.writes.addWork(start.apply(led));
+        });
     works.add(start);
+  }
+
+  private void forEachInUse(Consumer<LedPartition> action) {
+    forEachLed((primary, partitions) -> partitions.onNewWork(action));
   }
 
   /** The partition, if it is led here. */
@@ -176,17 +185,26 @@ public final class Replicas {
     return primary == null ? null : ((LedPartitions) primary.partitions).get(partition);
   }
 
-  public void forEachLed(Consumer<LedPartition> action) {
+  /** Has a partition start its {@link SystemWork}, if it is led here and has not yet. */
+  public void bringIntoUse(int partition) {
+    led(partition);
+  }
+
+  public boolean leads(int partition) {
+    return host.primaryOf(host.numberOf(partition)) != null;
+  }
+
+  public void forEachLed(BiConsumer<Primary, LedPartitions> action) {
     for (Replica replica : host.assignments.replicas()) {
       Primary primary = replica.primary();
       if (primary != null) {
-        ((LedPartitions) primary.partitions).forEach(action);
+        action.accept(primary, (LedPartitions) primary.partitions);
       }
     }
   }
 
-  /** If so, a partition has something to do in each term even if nobody calls it. */
-  boolean hasWorkForEveryPartition() {
+  /** If so, a partition may have something to do even if nobody calls it. */
+  boolean hasOwnWork() {
     return !works.isEmpty() || enabledVersion != Versions.UNNAMED;
   }
 
@@ -199,7 +217,7 @@ public final class Replicas {
   /** Has the partitions led here move to the enabled version of a heap service's code. */
   public void setVersion(long enabled) {
     enabledVersion = enabled;
-    forEachLed(led -> led.writes.upgradeIfDue());
+    forEachInUse(led -> led.writes.upgradeIfDue());
   }
 
   /** An operator lets a stopped partition go on, if it is led here. With -1, all of them. */
@@ -298,10 +316,6 @@ public final class Replicas {
   }
 
   public void onReady(int partition) {
-    Primary primary = host.primaryOf(partition);
-    if (primary != null) {
-      ((LedPartitions) primary.partitions).onReady();
-    }
     with(partition, Replica::onReady);
   }
 
@@ -326,6 +340,7 @@ public final class Replicas {
     long now = parts.env().nanos();
     admission.onTick(now);
     idWindows.onTick(now);
+    sweeps.onTick(now);
     host.tickReplicas(now);
   }
 

@@ -98,6 +98,12 @@ public final class Writes {
    */
   private final Map<Id, Taken> takenWhileSlow = new HashMap<>(0);
 
+  /** Whether another has taken its place in this term, or will. */
+  private boolean rests;
+
+  /** What a partition's next entry depends on, besides its state. */
+  record Numbering(long lastMillis, int idWindowMillis, boolean isOpened, boolean mayHoldIds) {}
+
   /** What makes a request a retry of another. */
   private record Id(long client, long sequence, long issuedMillis, @Nullable Place place) {
     static Id of(Write write) {
@@ -195,8 +201,44 @@ public final class Writes {
     return !open.isEmpty() && (open.newest().index == 0 || open.newest().index > index);
   }
 
-  boolean hasUnnumbered() {
-    return !unnumbered.isEmpty();
+  /** Whether a write, or work of the node's own, waits until it can run. */
+  boolean awaitsTheState() {
+    boolean awaits = !unnumbered.isEmpty();
+    for (SystemWork work : works) {
+      awaits |= work.awaitsTheState();
+    }
+    return awaits;
+  }
+
+  boolean isOpened() {
+    return isOpened;
+  }
+
+  /** As {@link SystemWork#idleUntilMillis}. A heap service's partition is on the heap anyway. */
+  long idleUntilMillis() {
+    if (lastNumberedIndex > led.commitIndex() || led.node.enabledVersion != Versions.UNNAMED) {
+      return 0;
+    }
+    return Arrays.stream(works)
+        .mapToLong(SystemWork::idleUntilMillis)
+        .reduce(SystemWork.NEVER, Math::min);
+  }
+
+  /** Ends an idle partition's use within its term. */
+  Numbering rest() {
+    rests = true;
+    for (SystemWork work : works) {
+      work.rest();
+    }
+    led.state.endTerm();
+    return new Numbering(lastNumberedMillis, idWindowMillis, isOpened, mayHoldIds);
+  }
+
+  void resume(Numbering before) {
+    lastNumberedMillis = before.lastMillis;
+    idWindowMillis = before.idWindowMillis;
+    isOpened = before.isOpened;
+    mayHoldIds = before.mayHoldIds;
   }
 
   /** The term opened at that time. A stream's opening is none for its partitions. */
@@ -298,7 +340,7 @@ public final class Writes {
   }
 
   public boolean canRun() {
-    if (!primary.isLeading()) {
+    if (!primary.isLeading() || rests) {
       return false;
     }
     if (lastNumberedIndex < 0) {
@@ -309,9 +351,8 @@ public final class Writes {
 
   /** Changes for how long request ids are remembered, if it can. Returns the window in force. */
   public int trySetIdWindow(int millis) {
-    NodeClock clock = led.node.parts.clock();
-    boolean allAreOld = clock.turnNanos() / 1_000_000 - lastNumberedMillis > millis;
-    if ((millis != idWindowMillis || (mayHoldIds && allAreOld)) && canRun()) {
+    if (wouldSetIdWindow(millis) && canRun()) {
+      boolean allAreOld = areAllOlderThan(millis);
       idWindowMillis = millis;
       runOpening();
       // Ids age only by logged time, and an idle partition would keep them all.
@@ -320,6 +361,14 @@ public final class Writes {
       led.watch();
     }
     return idWindowMillis;
+  }
+
+  boolean wouldSetIdWindow(int millis) {
+    return millis != idWindowMillis || (mayHoldIds && areAllOlderThan(millis));
+  }
+
+  private boolean areAllOlderThan(int millis) {
+    return led.node.parts.clock().turnNanos() / 1_000_000 - lastNumberedMillis > millis;
   }
 
   private void run(@Nullable Write write, PartitionState.Completed then) {

@@ -202,6 +202,11 @@ final class PartitionWatchers implements SystemWork {
   }
 
   @Override
+  public long idleUntilMillis() {
+    return members.isEmpty() ? NEVER : 0;
+  }
+
+  @Override
   public void abandon() {
     all.audiences.remove(partition, this);
     dropAll();

@@ -51,6 +51,7 @@ final class Watcher implements Channel.Handler<WatchMessage> {
     if ((long) watch.topics().size() * Watchers.BYTES_A_WATCH > all.freeBytes) {
       return Answer.FULL;
     }
+    all.replicas.bringIntoUse(watch.partition());
     PartitionWatchers partitionWatchers = all.audiences.get(watch.partition());
     if (partitionWatchers == null || !partitionWatchers.takesWatches()) {
       return Answer.NOT_SERVING;

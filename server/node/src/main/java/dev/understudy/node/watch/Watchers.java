@@ -21,20 +21,22 @@ public final class Watchers {
   static final int BYTES_A_MEMBER = 256;
 
   final Environment env;
+  final Replicas replicas;
   final Set<Watcher> connected = new LinkedHashSet<>();
   final Map<Integer, PartitionWatchers> audiences = new LinkedHashMap<>();
   long freeBytes;
 
   private boolean isPulsing;
 
-  private Watchers(Environment env, long roomBytes) {
+  private Watchers(Environment env, Replicas replicas, long roomBytes) {
+    this.replicas = replicas;
     freeBytes = roomBytes;
     this.env = env;
   }
 
   /** It must come before any partition is assigned. */
   public static void accept(NodeParts parts, Replicas replicas, long roomBytes) {
-    Watchers all = new Watchers(parts.env(), roomBytes);
+    Watchers all = new Watchers(parts.env(), replicas, roomBytes);
     replicas.addWork(all::onTermBegun);
     parts
         .switchboard()

@@ -1,8 +1,9 @@
 package dev.understudy.node.replica.admission;
 
-import dev.understudy.node.replica.LedPartition;
+import dev.understudy.node.replica.LedPartitions;
 import dev.understudy.node.replica.Replicas;
 import dev.understudy.node.replica.protocol.Follower;
+import dev.understudy.node.replica.protocol.Primary;
 
 /** Has each primary log an id window for which all of its replicas have room. */
 public final class IdWindows {
@@ -26,12 +27,12 @@ public final class IdWindows {
     node.forEachLed(this::setWindow);
   }
 
-  private void setWindow(LedPartition led) {
+  private void setWindow(Primary primary, LedPartitions partitions) {
     int usualMillis = node.parts.state().idWindowMillis();
     int millis = Math.min(usualMillis, node.host.links.idLimitMillis());
-    for (Follower follower : led.primary.followers) {
+    for (Follower follower : primary.followers) {
       millis = Math.min(millis, follower.link.idLimitMillis());
     }
-    anyShortened |= led.writes.trySetIdWindow(millis) != usualMillis;
+    anyShortened |= partitions.trySetIdWindow(millis) != usualMillis;
   }
 }

@@ -72,6 +72,9 @@ public final class DueWork implements SystemWork {
   private boolean isInRound = true;
   private boolean wasRefused;
 
+  /** The node reports them for as long as this lives. */
+  private boolean hasSetbacks;
+
   public DueWork(LedPartition led, DueQueue queue) {
     this.led = led;
     primary = led.primary;
@@ -79,6 +82,7 @@ public final class DueWork implements SystemWork {
     primaryTerm = new PrimaryTerm(led);
     room = queue.room.new Part(primary::canCommit);
     clock = led.node.parts.clock();
+    dueMillis = led.knownIdleUntilMillis;
   }
 
   long dueMillis() {
@@ -167,6 +171,7 @@ public final class DueWork implements SystemWork {
     ListDue.Found found = take(result);
     floorMillis = Math.min(floorMillis, found.firstMillis());
     queue.onListed(led.number, found.setbacks(), found.isPaused());
+    hasSetbacks = found.isPaused() || !found.setbacks().equals(OverdueCounts.NONE);
     int logged = 0;
     while (logged < found.commands().size() && primaryTerm.mayLogAfter(logged)) {
       led.node.parts.env().reached("due work is logged");
@@ -258,6 +263,11 @@ public final class DueWork implements SystemWork {
       dueMillis = atMillis;
       queue.add(this);
     }
+  }
+
+  @Override
+  public long idleUntilMillis() {
+    return isInRound || hasSetbacks ? 0 : dueMillis;
   }
 
   @Override

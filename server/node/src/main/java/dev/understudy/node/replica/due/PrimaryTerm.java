@@ -25,6 +25,16 @@ public final class PrimaryTerm {
     return led.number;
   }
 
+  /** Whether the partition was idle when its work began, so that there is no need to look. */
+  public boolean hasRested() {
+    return led.knownIdleUntilMillis != 0;
+  }
+
+  /** Comes when {@link SystemWork#awaitsTheState} may have become true. */
+  public void awaitTheState() {
+    led.awaitTheState();
+  }
+
   public long commitIndex() {
     return led.commitIndex();
   }
@@ -36,6 +46,10 @@ public final class PrimaryTerm {
 
   /** Whether it is known that no successor had answered a write by that time. */
   public boolean wasSolePrimaryAt(long nanos, long nowNanos) {
+    return wasSoleAt(primary, nanos, nowNanos);
+  }
+
+  public static boolean wasSoleAt(Primary primary, long nanos, long nowNanos) {
     return primary.isServing()
         && primary.readRight.groundFor(nanos, nowNanos) != ReadRight.Ground.NONE;
   }

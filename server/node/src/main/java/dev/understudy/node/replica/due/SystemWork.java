@@ -4,6 +4,8 @@ import dev.understudy.protocol.Entry;
 
 /** What a primary does of its own accord in one term. It learns of its partition from the log. */
 public interface SystemWork {
+  long NEVER = Long.MAX_VALUE;
+
   /** An entry of the term has been completed, and is about to be logged. */
   void onRan(Entry entry);
 
@@ -16,6 +18,24 @@ public interface SystemWork {
 
   /** All entries through that index are committed, and reads see them. */
   void onApplied(long index);
+
+  /** Whether it needs {@link #onApplied} even if its partition logs nothing. */
+  default boolean awaitsTheState() {
+    return false;
+  }
+
+  /**
+   * Until when it has nothing to do unless its partition is called, by the steady clock. It is 0
+   * while it holds anything that a new one would not find again.
+   */
+  long idleUntilMillis();
+
+  /**
+   * It is idle and ends. A new one will go on in the same term: see {@link PrimaryTerm#hasRested}.
+   */
+  default void rest() {
+    abandon();
+  }
 
   /** The term has ended. */
   void abandon();
