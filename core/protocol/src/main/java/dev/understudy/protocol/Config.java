@@ -2,7 +2,6 @@ package dev.understudy.protocol;
 
 import dev.understudy.protocol.wire.AboutPartition;
 import dev.understudy.protocol.wire.Codec;
-import dev.understudy.protocol.wire.Records;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -72,15 +71,29 @@ public record Config(
    * What never changes about a stream.
    *
    * @param born the version at which it began
+   * @param origin null if its log began empty
    */
-  public record OfStream(PartitionRanges partitions, long born) {
-    public static final Codec<OfStream> CODEC = Records.growing(OfStream.class);
+  public record OfStream(PartitionRanges partitions, long born, @Nullable Regrouping origin) {
+    public static final Codec<OfStream> CODEC = new StreamCodec();
+
+    public OfStream(PartitionRanges partitions, long born) {
+      this(partitions, born, null);
+    }
   }
 
   public Config withStream(@Nullable OfStream its) {
+    return withStream(partition, its);
+  }
+
+  public Config withStream(int number, @Nullable OfStream its) {
     return new Config(
-        partition, version, term, primary, members, learners, formers, filling, dismissed, evidence,
+        number, version, term, primary, members, learners, formers, filling, dismissed, evidence,
         released, successor, solo, forcedAt, its);
+  }
+
+  /** The regrouping in which it began, if it did. */
+  public @Nullable Regrouping origin() {
+    return stream == null ? null : stream.origin;
   }
 
   /** Those whose entries its log orders. */

@@ -3,8 +3,11 @@ package dev.understudy.protocol;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A set of partitions that is not empty.
@@ -95,6 +98,22 @@ public record PartitionRanges(List<Run> runs) {
       }
     }
     return runs.get(low).first + index - runs.get(low).before;
+  }
+
+  public boolean overlaps(PartitionRanges other) {
+    return other.size() < size() ? other.overlaps(this) : stream().anyMatch(other::contains);
+  }
+
+  /** Null if none of them passes. */
+  public @Nullable PartitionRanges filter(IntPredicate test) {
+    int[] passing = stream().filter(test).toArray();
+    return passing.length == 0 ? null : of(passing);
+  }
+
+  /** Null if there are no sets. */
+  public static @Nullable PartitionRanges union(Stream<PartitionRanges> sets) {
+    int[] all = sets.flatMapToInt(PartitionRanges::stream).toArray();
+    return all.length == 0 ? null : of(all);
   }
 
   /** In ascending order. */

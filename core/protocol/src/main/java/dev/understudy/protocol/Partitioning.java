@@ -4,6 +4,8 @@ import java.nio.charset.StandardCharsets;
 
 /** Maps keys to partitions. Stored data depends on it, so it never changes. */
 public final class Partitioning {
+  public static final int MAX_PARTITIONS = 10_000_000;
+
   private Partitioning() {}
 
   public static int partitionOf(String key, int partitions) {

@@ -9,14 +9,15 @@ import org.jspecify.annotations.Nullable;
  * that version. The managers answer every proposal at the current version with a new version, even
  * if they change nothing else, so that a delayed copy of it can never take effect.
  *
- * @param basis present exactly in a proposal of {@link Kind#MEMBERS}
+ * @param basis present exactly in a proposal of {@link Kind#MEMBERS} or {@link Kind#END}
  */
 public record Proposal(
     int partition, long version, Kind kind, List<Member> subjects, @Nullable Basis basis)
     implements AboutPartition {
   public Proposal {
-    if ((kind == Kind.MEMBERS) != (basis != null)) {
-      throw new IllegalArgumentException("a proposal has a basis exactly if it names the members");
+    if ((kind == Kind.MEMBERS || kind == Kind.END) != (basis != null)) {
+      throw new IllegalArgumentException(
+          "a proposal has a basis exactly if it names the members or an end");
     }
   }
 
@@ -44,7 +45,12 @@ public record Proposal(
      */
     YIELD,
     /** A write waits, and no node can stand in, so a log keeper should be named. Third level. */
-    LOG_KEEPER
+    LOG_KEEPER,
+    /**
+     * As a {@link #RELEASE} to the primary itself, which has committed through the floor and no
+     * further. So a {@link Regrouping} may end the log there. Third level.
+     */
+    END
   }
 
   /**

@@ -5,6 +5,7 @@ import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.protocol.wire.Records;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,9 @@ public record StoredConfig(Config config) {
 
   /** A stream's, which has {@link Config#stream} in front. */
   private static final int STREAM_FORMAT = 3;
+
+  /** Stands in front of any other format, once the partitions have passed to other streams. */
+  private static final int ENDED = 4;
 
   private static final Codec<Front> FRONT = Records.codec(Front.class);
   private static final Codec<List<WrittenOff>> WRITTEN_OFF =
@@ -99,20 +103,31 @@ public record StoredConfig(Config config) {
 
   /** It decodes nothing, so it may be asked of every note. */
   public static boolean isOfStream(byte[] note) {
-    return note.length > 0 && note[0] == STREAM_FORMAT;
+    return note.length > 0 && note[hasEnded(note) ? 1 : 0] == STREAM_FORMAT;
+  }
+
+  /** Whether the note is of a log that claims nothing, and takes no more entries. */
+  public static boolean hasEnded(byte[] note) {
+    return note.length > 0 && note[0] == ENDED;
+  }
+
+  public static byte[] ended(byte[] note) {
+    return hasEnded(note)
+        ? note
+        : new Encoder(note.length + 1).putByte(ENDED).putRaw(note, 0, note.length).toBytes();
   }
 
   public static StoredConfig fromBytes(byte[] bytes) {
+    if (hasEnded(bytes)) {
+      return fromBytes(Arrays.copyOfRange(bytes, 1, bytes.length));
+    }
     Decoder in = new Decoder(bytes);
     int format = in.getByte();
     if (format == 1) {
       return new StoredConfig(ReleasedFormats.firstConfig(in));
     } else if (format != FORMAT && format != STREAM_FORMAT) {
       throw new MalformedException(
-          "a stored configuration has format "
-              + format
-              + ", and this build reads 1 to "
-              + STREAM_FORMAT);
+          "a stored configuration has format " + format + ", and this build reads 1 to " + ENDED);
     }
     Config.OfStream stream = format == STREAM_FORMAT ? Config.OfStream.CODEC.decode(in) : null;
     Front front = FRONT.decode(in);

@@ -3,6 +3,7 @@ package dev.understudy.manager;
 import dev.understudy.manager.placement.Layout;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.PartitionRanges;
+import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
@@ -29,7 +30,7 @@ public record ClusterPlan(
     int minCopies,
     int copysetsPerNode,
     int streams) {
-  public static final int MAX_PARTITIONS = 10_000_000;
+  public static final int MAX_PARTITIONS = Partitioning.MAX_PARTITIONS;
   public static final int MAX_REPLICAS = 5;
 
   public ClusterPlan {
@@ -60,7 +61,7 @@ public record ClusterPlan(
     this(partitions, replicas, expectedNodes, 1, Layout.DEFAULT_COPYSETS, 0);
   }
 
-  /** How many configurations there are: one for each stream, or else for each partition. */
+  /** How many configurations it begins with: one for each stream, or else for each partition. */
   public int configs() {
     return streams == 0 ? partitions : streams;
   }
@@ -75,16 +76,9 @@ public record ClusterPlan(
     return IntStream.range(firstNumber(), firstNumber() + configs());
   }
 
-  /** That of the configuration which governs the partition. A stream's number is left as it is. */
-  public int numberOf(int partition) {
-    return streams == 0 || partition < 0 || partition >= partitions
-        ? partition
-        : partitions + (int) (((partition + 1L) * streams - 1) / partitions);
-  }
-
-  /** Null if the number is a partition's own. */
+  /** One of its own streams, or null if the number is a partition's. */
   public Config.@Nullable OfStream newStream(int number, long born) {
-    if (streams == 0) {
+    if (number < partitions) {
       return null;
     }
     int first = firstPartitionOf(number);

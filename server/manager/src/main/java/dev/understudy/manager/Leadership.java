@@ -312,6 +312,9 @@ final class Leadership implements NodeLinks.Listener {
       planner.onWaited(waited);
     } else if (message instanceof ReportMessage.Leftovers question) {
       planner.onLeftovers(view, link, question);
+      pusher.tellOfEnded(view, question.partitions());
+    } else if (message instanceof ReportMessage.Loads loads) {
+      planner.regroupings().onLoads(view, loads);
     } else if (message instanceof ReportMessage.Resync resync) {
       pusher.resync(view, resync.syncedVersion(), resync.held());
     } else if (message instanceof ReportMessage.Steps steps) {
@@ -344,6 +347,7 @@ final class Leadership implements NodeLinks.Listener {
     pusher.onReport(view, report.syncedVersion());
     planner.forgetLoopsBeyond(link);
     operations.onReport(view, report);
+    planner.regroupings().onReport(link);
     if (state.isLaidOut() && !agenda.isRushed()) {
       link.keepTold(charter());
     }

@@ -9,14 +9,19 @@ package dev.understudy.manager;
  * @param rebalance whether primaries and replicas are evened out unasked
  * @param balanceByWait whether the nodes decide which primaries move. The nodes' option of that
  *     name says what it gains, and why it is off.
+ * @param streamsPerLoop how many streams each loop should lead, or 0 to leave streams and lone
+ *     partitions as they are. With 16, streams divide and merge by themselves, and a released
+ *     cluster gathers its partitions. It is off until streams are the default; turn it on to grow a
+ *     cluster that has them. See the journal's regrouping.md.
  */
 public record Policy(
     long copyDelayNanos,
     int copiesPerNode,
     int copiesPerRack,
     boolean rebalance,
-    boolean balanceByWait) {
-  public static final Policy DEFAULTS = new Policy(60_000_000_000L, 4, 200, true, false);
+    boolean balanceByWait,
+    int streamsPerLoop) {
+  public static final Policy DEFAULTS = new Policy(60_000_000_000L, 4, 200, true, false, 0);
 
   public Policy {
     if (copyDelayNanos < 0 || copiesPerNode < 1 || copiesPerRack < 1) {

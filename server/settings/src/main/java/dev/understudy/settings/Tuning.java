@@ -84,7 +84,8 @@ public final class Tuning {
         usual.copiesPerNode(),
         usual.copiesPerRack(),
         usual.rebalance(),
-        balancesByWait(settings));
+        balancesByWait(settings),
+        settings.count("regroup", usual.streamsPerLoop()));
   }
 
   public static boolean balancesByWait(Settings settings) {

@@ -15,6 +15,7 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.PartitionLoad;
+import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.Role;
@@ -116,6 +117,7 @@ public sealed interface ReportMessage {
    * @param provenBoots the boots of which the disk can prove that it holds all that they synced
    * @param behindProof whether the disk lacks something that its proof says it had synced
    * @param showingTheirEnds the damaged logs that still show where they ended
+   * @param inStreams the partitions of the streams that it holds, which may have ended long ago
    */
   record Register(
       long replacedBoot,
@@ -130,7 +132,8 @@ public sealed interface ReportMessage {
       boolean behindProof,
       List<Integer> held,
       List<Integer> damaged,
-      List<Integer> showingTheirEnds)
+      List<Integer> showingTheirEnds,
+      @Nullable PartitionRanges inStreams)
       implements ReportMessage, FromNode {
     @Override
     public String toString() {
@@ -337,6 +340,7 @@ public sealed interface ReportMessage {
    * @param log which goes further in a stand-in. It is null if there is none, or it is damaged.
    * @param stored the configuration that it keeps with the log
    * @param revocable how many of those last entries it could give up for a later term's
+   * @param remnant what it holds of the same partitions under other numbers
    */
   record Holding(
       int partition,
@@ -345,8 +349,26 @@ public sealed interface ReportMessage {
       long lastIndex,
       @Nullable LogSummary log,
       @Nullable Config stored,
-      long revocable)
+      long revocable,
+      @Nullable Remnant remnant)
       implements ReportMessage {}
+
+  /** Asks for {@link Loads}. It needs level 3. */
+  record AskLoads() implements ReportMessage {}
+
+  /**
+   * What a node leads. Only one whose store can hold streams answers.
+   *
+   * @param listed its streams, and those of its lone partitions that are heavy or have stopped
+   */
+  record Loads(long requestsPerSecond, long bytes, List<StreamLoad> listed)
+      implements ReportMessage {}
+
+  /**
+   * Asks a primary to propose the {@link Proposal.Kind#END} of all those, or of none. It is not
+   * repeated, and needs level 3.
+   */
+  record End(List<Integer> numbers, List<Long> versions) implements ReportMessage {}
 
   /** About the managers' own group. Any manager acts on it, whether it leads or not. */
   sealed interface ForGroup extends ReportMessage permits Reach, RebuildMessage {}
@@ -425,5 +447,8 @@ public sealed interface ReportMessage {
           .with(86, HandOver.class)
           .with(90, AskStock.class)
           .with(91, Stock.class)
+          .with(100, AskLoads.class)
+          .with(101, Loads.class)
+          .with(102, End.class)
           .with(80, Steps.class);
 }

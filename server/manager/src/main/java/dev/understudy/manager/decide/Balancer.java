@@ -27,13 +27,19 @@ final class Balancer {
   private final Handovers handovers;
   private final Repairs repairs;
   private final AskedHandovers askedHandovers;
+  private final Regroupings regroupings;
   private final Loads loads;
   private final PrimaryOffload primaryOffload;
   private final Growth growth = new Growth();
   private long dueNanos;
 
   Balancer(
-      PartitionFacts facts, Handovers handovers, Repairs repairs, AskedHandovers askedHandovers) {
+      PartitionFacts facts,
+      Handovers handovers,
+      Repairs repairs,
+      AskedHandovers askedHandovers,
+      Regroupings regroupings) {
+    this.regroupings = regroupings;
     this.askedHandovers = askedHandovers;
     this.facts = facts;
     this.fleet = facts.fleet;
@@ -69,7 +75,7 @@ final class Balancer {
     IntPredicate isCalm = node -> calm.computeIfAbsent(node, this::isCalm);
     int limit = Math.min(MOST_MOVES, Math.max(64, fleet.views().size() / 4));
     // Repairs go to the emptiest nodes, and need the slots more.
-    boolean evenOut = !repairs.anyWaiting();
+    boolean evenOut = !repairs.anyWaiting() && !regroupings.areUnderWay();
     List<Move> moves =
         facts
             .state
@@ -79,7 +85,7 @@ final class Balancer {
                 partition -> isMovable(partition, round, isCalm),
                 isCalm,
                 evenOut,
-                movesPrimaries);
+                movesPrimaries && !regroupings.areUnderWay());
     for (Move move : moves) {
       if (isCalm.test(move.to())) {
         Draft draft = round.draft(move.partition());

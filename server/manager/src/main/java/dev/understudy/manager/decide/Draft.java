@@ -9,6 +9,7 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Openings;
 import dev.understudy.protocol.Proposal;
+import dev.understudy.protocol.Regrouping;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -39,6 +40,9 @@ final class Draft {
 
   /** Whether it gets a new version even if nothing else changes. */
   boolean touched;
+
+  /** The number of the stream that a recovery begins in its place, or 0. */
+  int heir;
 
   /** Whether it was reviewed ahead of its batch. */
   boolean reviewed;
@@ -464,6 +468,22 @@ final class Draft {
         primary.equals(Member.NOBODY) || names(primary.node()), next);
     Invariant.FLOOR_NEVER_FALLS.require(
         forced || base.isRecovering() || floor.index() >= base.evidence().floor().index(), next);
-    return next;
+    return heir == 0 ? next : next.withStream(heir, streamOfHeir());
+  }
+
+  private Config.OfStream streamOfHeir() {
+    List<Regrouping.Child> only = List.of(new Regrouping.Child(heir, base.partitions()));
+    Regrouping origin =
+        new Regrouping(
+            List.of(),
+            only,
+            floor.term(),
+            primary,
+            List.of(primary),
+            solo,
+            0,
+            Openings.NONE,
+            List.of());
+    return new Config.OfStream(base.partitions(), Outcomes.THIS_VERSION, origin);
   }
 }

@@ -54,6 +54,9 @@ final class LeftoverCopies {
     List<Integer> expendable = new ArrayList<>();
     for (int partition : partitions) {
       Draft draft = round.drafts.get(partition);
+      if (!facts.state.hasConfig(partition)) {
+        continue;
+      }
       Config config = draft == null ? facts.state.config(partition) : draft.config();
       if (config.nodes().contains(asker.node()) || holds.isHeld(partition)) {
         continue;

@@ -29,6 +29,7 @@ public final class OperatorOrders {
    * @param version at which the partition must still be
    * @param unnamed whether the source kept its copy although the partition did not name it
    * @param logSource the source, or a stand-in whose log goes on from it
+   * @param kept null if a new stream is to begin, from what the source holds under earlier ones
    * @param others the lives that have told what they hold, and so give it up
    * @param by who has decided it
    */
@@ -38,7 +39,7 @@ public final class OperatorOrders {
       Member source,
       boolean unnamed,
       Member logSource,
-      EntryId kept,
+      @Nullable EntryId kept,
       List<Member> others,
       String by) {}
 
@@ -116,7 +117,9 @@ public final class OperatorOrders {
   public void still(List<Integer> partitions, Runnable then) {
     errands.accept(
         round -> {
-          partitions.forEach(partition -> holds.still(partition, round));
+          partitions.stream()
+              .filter(facts.state::hasConfig)
+              .forEach(partition -> holds.still(partition, round));
           round.afterCommit.add(then);
         });
   }
@@ -126,14 +129,17 @@ public final class OperatorOrders {
   }
 
   public void force(Restart restart) {
-    errands.accept(round -> Overrides.force(round.draft(restart.partition()), restart, facts));
+    errands.accept(round -> Overrides.force(round, restart, facts));
   }
 
   /** Has one of two lives with a forgotten history set it aside and stand in. */
   public void free(int partition, Member freed, Member kept) {
     errands.accept(
         round -> {
-          if (!holds.isHeld(partition) && isCurrent(freed) && isCurrent(kept)) {
+          if (facts.state.hasConfig(partition)
+              && !holds.isHeld(partition)
+              && isCurrent(freed)
+              && isCurrent(kept)) {
             round.draft(partition).free(freed, kept.node());
           }
         });

@@ -10,9 +10,11 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Regrouping;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Levels;
+import java.util.Objects;
 
 /** Changes that come from outside the rules: from an operator, or from a forgotten past. */
 final class Overrides {
@@ -46,10 +48,16 @@ final class Overrides {
     round.raiseVersionFloor(held.version());
   }
 
-  static void force(Draft draft, OperatorOrders.Restart restart, PartitionFacts facts) {
+  static void force(Round round, OperatorOrders.Restart restart, PartitionFacts facts) {
+    if (!facts.state.hasConfig(restart.partition())) {
+      return;
+    }
+    Draft draft = round.draft(restart.partition());
     Fleet fleet = facts.fleet;
     Member source = restart.source();
-    EntryId kept = restart.kept();
+    EntryId kept =
+        Objects.requireNonNullElse(
+            restart.kept(), new EntryId(facts.state.version(), Regrouping.BASE_INDEX));
     NodeView view = fleet.find(source.node());
     if (draft.base.version() != restart.version()
         || draft.isChanged()
@@ -64,6 +72,10 @@ final class Overrides {
         .forEach(draft::keepCopyOf);
     facts.state.doubts().gapsAfter(draft.base).forEach(draft::addGap);
     draft.restartFrom(source, kept);
+    if (restart.kept() == null) {
+      facts.agenda.reached("manager: a recovery begins a stream from remnants");
+      draft.heir = round.newStream();
+    }
     // An earlier build would leave the note in place at its next recovery.
     if (facts.state.level() >= Levels.SECOND) {
       draft.noteKeptEntry();

@@ -54,6 +54,7 @@ public final class Planner {
   private final LeftoverCopies leftoverCopies;
   private final OperatorOrders orders;
   private final Reviews reviews;
+  private final Regroupings regroupings;
   private final Batches batches;
   private final Map<Integer, Proposal> proposed = new LinkedHashMap<>();
 
@@ -96,11 +97,13 @@ public final class Planner {
     proposals = new Proposals(facts, logKeepers);
     waits = new InheritedWaits(facts);
     startingMachines = new StartingMachines(facts);
+    regroupings = new Regroupings(facts, holds, policy, this::queue);
     reviews =
         new Reviews(
             facts,
             massRestart,
             holds,
+            regroupings,
             new StandIns(facts, judges.suspicions(), waits, logKeepers),
             policy);
     batches = new Batches(facts, holds, log, new Contents());
@@ -112,6 +115,10 @@ public final class Planner {
 
   public LogKeepers logKeepers() {
     return logKeepers;
+  }
+
+  public Regroupings regroupings() {
+    return regroupings;
   }
 
   public CopySlots slots() {
@@ -210,13 +217,18 @@ public final class Planner {
 
   public void propose(Member proposer, Proposal proposal) {
     if (proposals.isCurrent(proposer, proposal)
+        && !(proposal.kind() == Proposal.Kind.END && regroupings.takes(proposer, proposal))
         && !startingMachines.putsOff(
             proposal, batches.commitNanos, () -> propose(proposer, proposal))) {
-      boolean routine = proposal.isRoutineFor(state.config(proposal.partition()));
-      (routine ? proposed : admissions).remove(proposal.partition());
-      (routine ? admissions : proposed).put(proposal.partition(), proposal);
-      agenda.wake();
+      queue(proposal);
     }
+  }
+
+  private void queue(Proposal proposal) {
+    boolean routine = proposal.isRoutineFor(state.config(proposal.partition()));
+    (routine ? proposed : admissions).remove(proposal.partition());
+    (routine ? admissions : proposed).put(proposal.partition(), proposal);
+    agenda.wake();
   }
 
   public void onHandOver(NodeView view, ReportMessage.HandOver request) {
@@ -337,6 +349,7 @@ public final class Planner {
     }
     if (state.isLaidOut()) {
       reviews.act(round);
+      regroupings.act(round);
     }
   }
 
@@ -345,7 +358,9 @@ public final class Planner {
     while (each.hasNext() && round.drafts.size() < limit) {
       Proposal proposal = each.next();
       each.remove();
-      if (holds.isHeld(proposal.partition())) {
+      if (!state.hasConfig(proposal.partition())) {
+        continue;
+      } else if (holds.isHeld(proposal.partition())) {
         holds.park(proposal);
       } else if (state.config(proposal.partition()).version() == proposal.version()) {
         Draft draft = round.draft(proposal.partition());

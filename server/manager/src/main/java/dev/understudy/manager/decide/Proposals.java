@@ -38,7 +38,7 @@ final class Proposals {
           setMembers(draft, proposal.subjects(), Objects.requireNonNull(proposal.basis()));
       case DROP -> proposal.subjects().forEach(subject -> drop(draft, subject));
       case LOG_KEEPER -> logKeepers.onAsked(draft);
-      case RELEASE -> handOver(draft, proposal.subjects());
+      case RELEASE, END -> handOver(draft, proposal.subjects());
       case YIELD -> {
         facts.agenda.reached("manager: a primary yields");
         facts.failedTakeovers.onYielded(draft, proposal.subjects());

@@ -168,7 +168,7 @@ final class Registrar {
    * Of a held partition that cannot name it yet, the node is told nothing, and so keeps its copy.
    */
   private void answer(NodeLink link, ReportMessage.Register form, Round round) {
-    Set<Integer> told = new TreeSet<>(form.held());
+    Set<Integer> told = new TreeSet<>(state.numbersFor(form.held(), form.inStreams()));
     for (int partition : unknownCopies(link, form)) {
       if (holds.isHeld(partition)) {
         holds.parkCopy(partition, link.life());
@@ -249,8 +249,7 @@ final class Registrar {
    * whole, or were rebuilt without a node that only the lost disks knew of.
    */
   private List<Integer> unknownCopies(NodeLink link, ReportMessage.Register form) {
-    return form.held().stream()
-        .filter(state::hasConfig)
+    return state.numbersFor(form.held(), form.inStreams()).stream()
         .filter(each -> !state.config(each).nodes().contains(link.life().node()))
         .filter(each -> !facts.isWhole(state.config(each)))
         .toList();

@@ -39,6 +39,7 @@ final class Reviews {
       PartitionFacts facts,
       MassRestart massRestart,
       PartitionHolds holds,
+      Regroupings regroupings,
       StandIns standIns,
       Policy policy) {
     this.facts = facts;
@@ -56,7 +57,7 @@ final class Reviews {
     askedHandovers = new AskedHandovers(facts, holds, handovers, policy);
     slots = new CopySlots(fleet, agenda, policy);
     repairs = new Repairs(facts, slots, policy);
-    balancer = new Balancer(facts, handovers, repairs, askedHandovers);
+    balancer = new Balancer(facts, handovers, repairs, askedHandovers, regroupings);
     for (int partition : state.isLaidOut() ? state.unsettled() : new int[0]) {
       slots.track(new Draft(state.config(partition), state.notes(partition)));
       agenda.review(partition);
@@ -69,7 +70,7 @@ final class Reviews {
     agenda.takeDue(
         () -> round.hasRoom() && agenda.now() < untilNanos,
         partition -> {
-          if (massRestart.isAwaitedBy(partition)) {
+          if (state.hasConfig(partition) && massRestart.isAwaitedBy(partition)) {
             agenda.hold(partition);
           } else {
             sharedReviews.take(partition, round);
@@ -98,8 +99,9 @@ final class Reviews {
       int waiting = slots.nextToTry();
       if (waiting < 0) {
         return;
+      } else if (state.hasConfig(waiting)) {
+        review(round.draft(waiting));
       }
-      review(round.draft(waiting));
     }
   }
 
@@ -110,6 +112,9 @@ final class Reviews {
   }
 
   private void askMembersAhead(int partition) {
+    if (!state.hasConfig(partition)) {
+      return;
+    }
     List<Member> members = state.config(partition).members();
     boolean news = !members.equals(askedAhead);
     askedAhead = members;
@@ -120,7 +125,7 @@ final class Reviews {
 
   private void review(Draft draft) {
     agenda.did(Work.DECISION);
-    if (holds.isHeld(draft.partition)) {
+    if (holds.isHeld(draft.partition) || draft.heir != 0) {
       track(draft);
       return;
     }

@@ -34,6 +34,11 @@ final class Round {
   /** Those of them that no draft has replaced. */
   private final PartitionSet sharing = new PartitionSet();
 
+  /** The first configurations of the streams that it begins. */
+  private final List<Config> begun = new ArrayList<>(0);
+
+  private int newStreams;
+
   /** Whether it goes into the log even if it changes nothing. */
   boolean mustCommit;
 
@@ -59,6 +64,22 @@ final class Round {
     shared.add(outcome);
   }
 
+  boolean changes(int partition) {
+    Draft draft = drafts.get(partition);
+    return isSharing(partition) || (draft != null && draft.isChanged());
+  }
+
+  /** A number that no stream has had. */
+  int newStream() {
+    return state.nextStream() + newStreams++;
+  }
+
+  /** They must have all the partitions of the parents, which this round must not change. */
+  void begin(List<Config> children) {
+    begun.addAll(children);
+    batch.configs.addAll(children);
+  }
+
   boolean isSharing(int partition) {
     return sharing.contains(partition);
   }
@@ -81,7 +102,10 @@ final class Round {
 
   /** Has all that it changed reviewed again, once it is committed. */
   void followUp(Agenda agenda) {
-    drafts.keySet().forEach(agenda::followUp);
+    drafts
+        .values()
+        .forEach(draft -> agenda.followUp(draft.heir == 0 ? draft.partition : draft.heir));
+    begun.forEach(child -> agenda.followUp(child.partition()));
     List<Config> outcomes = shared();
     if (!outcomes.isEmpty()) {
       agenda.after(LULL_NANOS, () -> outcomes.forEach(each -> agenda.followUp(each.partition())));

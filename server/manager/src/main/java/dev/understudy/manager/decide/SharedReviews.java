@@ -72,7 +72,9 @@ final class SharedReviews {
       return;
     }
     PartitionList others = waiting.isEmpty() ? null : waiting.remove(partition);
-    takeOne(partition, round);
+    if (state.hasConfig(partition)) {
+      takeOne(partition, round);
+    }
     for (int other : others == null ? new int[0] : others.toArray()) {
       if (round.hasRoom()) {
         take(other, round);

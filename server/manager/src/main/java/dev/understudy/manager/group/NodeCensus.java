@@ -122,14 +122,17 @@ final class NodeCensus {
 
   private void consider(List<Config> configs) {
     for (Config config : configs) {
-      highest.merge(
-          config.partition(),
-          config,
-          BinaryOperator.maxBy(
-              Comparator.comparingLong(remembered.doubts()::rank)
-                  .thenComparingLong(Config::version)));
+      highest.merge(config.partition(), config, BinaryOperator.maxBy(oldestFirst()));
       highestTerm = Math.max(highestTerm, RebuiltState.raftTermOf(config.version()));
     }
+  }
+
+  private Comparator<Config> oldestFirst() {
+    return Comparator.comparingLong(remembered.doubts()::rank).thenComparingLong(Config::version);
+  }
+
+  private Claims claims() {
+    return new Claims(Objects.requireNonNull(plan), highest.values(), oldestFirst());
   }
 
   void onInventory(Member life, RebuildMessage.Inventory inventory) {
@@ -246,8 +249,9 @@ final class NodeCensus {
   boolean leavesAvoidableDoubt() {
     RebuiltState rebuilt = rebuilt(epoch);
     List<Integer> images = rolledBack();
-    return highest.size() < Objects.requireNonNull(plan).configs()
-        || highest.values().stream()
+    Claims claims = claims();
+    return !claims.leftovers().isEmpty()
+        || claims.owners.stream()
             .filter(config -> !rebuilt.isLatest(config, displacedIn(config)))
             .flatMap(
                 config -> Stream.concat(config.members().stream(), displacedIn(config).stream()))
@@ -296,7 +300,7 @@ final class NodeCensus {
   long partitionsInDoubt() {
     RebuiltState rebuilt = rebuilt(epoch);
     return Objects.requireNonNull(plan).partitions()
-        - highest.values().stream()
+        - claims().owners.stream()
             .filter(each -> rebuilt.goesOn(each, displacedIn(each)))
             .mapToLong(ClusterState::partitionsIn)
             .sum();
@@ -355,22 +359,26 @@ final class NodeCensus {
             .doubts()
             .gapsAround(inventories().stream().map(each -> each.knownVersion()).toList());
     RebuiltState rebuilt = rebuilt(newEpoch);
-    for (int partition : Objects.requireNonNull(plan).numbers().toArray()) {
-      Config last = highest.get(partition);
-      if (last == null) {
-        batch.configs.add(rebuilt.unknown(partition, holders(partition, everyone)));
-      } else {
-        rebuilt.addAfter(last, displacedIn(last), forgotten, batch);
-      }
-    }
+    Claims claims = claims();
+    claims.owners.forEach(last -> rebuilt.addAfter(last, displacedIn(last), forgotten, batch));
+    claims
+        .leftovers()
+        .forEach(each -> batch.configs.add(rebuilt.unknown(each, holders(each, everyone))));
     remembered.bygones().replacedDisks().stream()
         .filter(disk -> disk.isRemoved() || everyone.contains(disk.record().node()))
         .forEach(batch.replacedDisks::add);
     if (role.isKnown()) {
       batch.role = role;
     }
-    rebuilt.complete(batch, wallMillis);
+    rebuilt.complete(batch, wallMillis, nextStream());
     return batch;
+  }
+
+  private int nextStream() {
+    Stream<Integer> held = inventories().stream().flatMap(each -> each.held().stream());
+    return Stream.concat(held, highest.keySet().stream())
+        .map(number -> number + 1)
+        .reduce(remembered.nextStreamIfAny(), Math::max);
   }
 
   /** A node that was written off may hold anything. */

@@ -29,24 +29,36 @@ final class Holdings {
   private final CrowdedCopysets sharingZones = new CrowdedCopysets(Copyset::zones);
   private final CrowdedCopysets sharingRacks = new CrowdedCopysets(Copyset::racks);
 
-  private final int first;
+  private int partitions;
   private final Map<Integer, Double> loads = new HashMap<>();
-  private final @Nullable Copyset[] copysetOf;
-  private final int[] primaryOf;
-  private final int[] next;
-  private final int[] previous;
+  private @Nullable Copyset[] copysetOf = {};
+  private int[] primaryOf = {};
+  private int[] next = {};
+  private int[] previous = {};
 
   /** A copyset's partitions mostly move one after another, and to the same place. */
   private @Nullable Copyset lastJoined;
 
-  Holdings(int first, int partitions, int replicas) {
-    this.first = first;
+  Holdings(int numbers, int replicas) {
     this.replicas = replicas;
-    copysetOf = new Copyset[first + partitions];
-    primaryOf = new int[copysetOf.length];
-    next = new int[copysetOf.length];
-    previous = new int[copysetOf.length];
-    Arrays.fill(primaryOf, NodeIds.NONE);
+    makeRoom(numbers);
+  }
+
+  private void makeRoom(int numbers) {
+    int before = copysetOf.length;
+    copysetOf = Arrays.copyOf(copysetOf, numbers);
+    primaryOf = Arrays.copyOf(primaryOf, numbers);
+    next = Arrays.copyOf(next, numbers);
+    previous = Arrays.copyOf(previous, numbers);
+    Arrays.fill(primaryOf, before, numbers, NodeIds.NONE);
+  }
+
+  void remove(int partition) {
+    setPrimary(partition, NodeIds.NONE);
+    loads.remove(partition);
+    unlink(partition, copyset(partition));
+    copysetOf[partition] = null;
+    partitions--;
   }
 
   /** A node that was never described counts as down. */
@@ -112,9 +124,8 @@ final class Holdings {
   }
 
   boolean isHeldBy(int partition, Holder node) {
-    return partition >= first
-        && partition < copysetOf.length
-        && copyset(partition).holders.contains(node);
+    Copyset copyset = partition >= 0 && partition < copysetOf.length ? copysetOf[partition] : null;
+    return copyset != null && copyset.holders.contains(node);
   }
 
   void setHolders(int partition, List<Integer> ids) {
@@ -123,7 +134,11 @@ final class Holdings {
 
   /** The ids must be sorted and distinct. */
   void setHolders(int partition, int[] ids) {
+    if (partition >= copysetOf.length) {
+      makeRoom(partition + partition / 8 + 64);
+    }
     Copyset old = copysetOf[partition];
+    partitions += old == null ? 1 : 0;
     if (old != null) {
       if (old.consistsOf(ids)) {
         return;
@@ -151,7 +166,7 @@ final class Holdings {
   }
 
   int partitions() {
-    return copysetOf.length - first;
+    return partitions;
   }
 
   /** The copysets that share a zone or a rack although enough are up to span more. */

@@ -44,13 +44,9 @@ public final class Placement {
   private List<Move> proposed = List.of();
   private final Set<Integer> started = new LinkedHashSet<>();
 
+  /** It takes a stream as one partition, and makes room for higher numbers when they come. */
   public Placement(int partitions, int replicas, int copysetsPerNode) {
-    this(0, partitions, replicas, copysetsPerNode);
-  }
-
-  /** For numbers from {@code first} on. Placement takes a stream as one partition. */
-  public Placement(int first, int partitions, int replicas, int copysetsPerNode) {
-    holdings = new Holdings(first, partitions, replicas);
+    holdings = new Holdings(partitions, replicas);
     choice = new HolderChoice(holdings, copysetsPerNode);
     loadMoves = new LoadMoves(holdings, choice);
   }
@@ -82,6 +78,13 @@ public final class Placement {
     }
     holdings.setHolders(partition, ids);
     holdings.setPrimary(partition, primary);
+  }
+
+  /** Forgets a stream or partition that has ended. */
+  public void remove(int partition) {
+    leavers.remove(partition);
+    started.remove(partition);
+    holdings.remove(partition);
   }
 
   /** How many partitions have replicas that share a zone, though so many could keep them apart. */

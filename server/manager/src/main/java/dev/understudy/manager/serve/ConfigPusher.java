@@ -15,6 +15,7 @@ import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.report.Charter;
 import dev.understudy.protocol.report.ReportMessage;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -166,12 +167,26 @@ public final class ConfigPusher implements Planner.Replies {
 
   private List<Config> configsAfter(long version, @Nullable PartitionList partitions) {
     List<Config> configs = new ArrayList<>();
-    for (int partition : partitions == null ? new int[0] : partitions.toArray()) {
-      if (state.hasConfig(partition) && state.config(partition).version() > version) {
-        configs.add(state.config(partition));
+    int[] numbers = partitions == null ? new int[0] : partitions.toArray();
+    if (!Arrays.stream(numbers).allMatch(state::hasConfig)) {
+      numbers =
+          state.numbersFor(Arrays.stream(numbers).boxed().toList(), null).stream()
+              .mapToInt(Integer::intValue)
+              .toArray();
+    }
+    for (int number : numbers) {
+      if (state.config(number).version() > version) {
+        configs.add(state.config(number));
       }
     }
     return configs;
+  }
+
+  /** Tells a node what has become of those numbers, if they have ended. */
+  public void tellOfEnded(NodeView view, List<Integer> numbers) {
+    numbers.stream()
+        .filter(each -> !state.hasConfig(each))
+        .forEach(each -> noteChange(view.node(), each));
   }
 
   /** Repairs a missed delta, unless one is on its way. */
@@ -188,7 +203,7 @@ public final class ConfigPusher implements Planner.Replies {
   }
 
   public void onConfig(Config config, @Nullable Config before) {
-    if (before == null) {
+    if (!state.isLaidOut()) {
       return;
     }
     lastChange = Change.of(config, before, lastChange);

@@ -56,7 +56,9 @@ final class ForgottenHistories {
 
   private void judge(Inspection found) {
     inspecting.remove(found.config.partition());
-    if (found.config.members().isEmpty()) {
+    if (!state.hasConfig(found.config.partition()) || found.remnantSource().isPresent()) {
+      return;
+    } else if (found.config.members().isEmpty()) {
       takeUpTheLatest(found);
     } else if (lacksAStandIn(found.config.partition())) {
       freeAStandIn(found);

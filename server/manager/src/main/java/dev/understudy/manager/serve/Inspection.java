@@ -5,6 +5,7 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.LogSummary;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.report.Remnant;
 import dev.understudy.protocol.report.ReportMessage.Holding;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -41,6 +42,7 @@ final class Inspection {
     LogSummary log = holding.log();
     if (config.names(life.node())
         || holding.lastIndex() > 0
+        || holding.remnant() != null
         || (log != null && log.lastIndex() > 0)) {
       holdings.put(life, holding);
     }
@@ -72,7 +74,25 @@ final class Inspection {
 
   /** The life from whose copy most can be kept. Of equal ones, a member's says most. */
   Optional<Member> source() {
-    return latest(life -> true);
+    return remnantSource().or(() -> latest(life -> true));
+  }
+
+  /** The life, if any, that keeps more under streams that have ended than any does under this. */
+  Optional<Member> remnantSource() {
+    Optional<EntryId> own =
+        latest(life -> true).map(host -> RecoverableReach.from(host, holdings).kept());
+    return holdings.keySet().stream()
+        .filter(life -> of(life).remnant() != null)
+        .max(Comparator.comparing(this::remnantOf, Remnant.POOREST_FIRST))
+        .filter(
+            life ->
+                own.isEmpty()
+                    || (remnantOf(life).partitions() == config.partitions().size()
+                        && remnantOf(life).term() > own.get().term()));
+  }
+
+  Remnant remnantOf(Member life) {
+    return Objects.requireNonNull(of(life).remnant());
   }
 
   Optional<Member> latest(Predicate<Member> among) {
@@ -97,21 +117,25 @@ final class Inspection {
 
   /** Going on from that life's copy. */
   OperatorOrders.Restart restartFrom(Member host, long version, String by) {
-    RecoverableReach way = RecoverableReach.from(host, holdings);
+    boolean isRemnant = remnantSource().filter(host::equals).isPresent();
+    RecoverableReach way = RecoverableReach.from(host, isRemnant ? Map.of() : holdings);
     return new OperatorOrders.Restart(
         config.partition(),
         version,
         host,
         !config.names(host.node()),
         way.logSource(),
-        way.kept(),
+        isRemnant ? null : way.kept(),
         List.copyOf(holdings.keySet()),
         by);
   }
 
   /** The last entry that a recovery would keep. */
   EntryId kept() {
-    return source().map(host -> RecoverableReach.from(host, holdings).kept()).orElse(EntryId.START);
+    return remnantSource()
+        .map(host -> new EntryId(remnantOf(host).term(), remnantOf(host).entries()))
+        .or(() -> source().map(host -> RecoverableReach.from(host, holdings).kept()))
+        .orElse(EntryId.START);
   }
 
   List<Integer> absent() {

@@ -5,6 +5,7 @@ import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.work.Agenda;
+import dev.understudy.protocol.Config;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Levels;
 import java.util.ArrayList;
@@ -56,6 +57,10 @@ final class Inspector {
 
   /** Nothing may be decided on an inspection that has {@link Inspection#overdue} nodes. */
   void inspect(Collection<Integer> partitions, Consumer<List<Inspection>> then) {
+    Map<Integer, Config> asked = new TreeMap<>();
+    partitions.stream()
+        .filter(state::hasConfig)
+        .forEach(each -> asked.put(each, state.config(each)));
     Map<Integer, Inspection> found = new TreeMap<>();
     Map<Integer, Interview> interviews = new TreeMap<>();
     fleet
@@ -63,9 +68,9 @@ final class Inspector {
         .forEach(view -> interviews.put(view.node(), new Interview(view.node(), found)));
     new Slices(agenda)
         .forEach(
-            partitions.stream().sorted().distinct().toList(),
+            List.copyOf(asked.keySet()),
             partition -> {
-              Inspection inspection = new Inspection(state.config(partition));
+              Inspection inspection = new Inspection(Objects.requireNonNull(asked.get(partition)));
               found.put(partition, inspection);
               inspection.config.nodes().stream()
                   .map(interviews::get)

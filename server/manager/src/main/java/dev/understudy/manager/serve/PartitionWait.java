@@ -89,7 +89,8 @@ record PartitionWait(Cause cause, List<Integer> absent) {
   /** The displaced members that still have another disk, if their return would help. */
   static List<Integer> withoutTheirDisks(int partition, ClusterState state) {
     List<Member> displaced = state.notes(partition).displaced();
-    if (state.config(partition).members().isEmpty()
+    if (state.hasConfig(partition)
+        && state.config(partition).members().isEmpty()
         && displaced.stream().allMatch(Member::isLost)) {
       return List.of();
     }

@@ -204,7 +204,7 @@ final class Recoveries {
       }
       if (isRecovered(found, version)) {
         recovered += ClusterState.partitionsIn(found.config);
-      } else if (!isAccepted || !view.isServing(state.config(partition))) {
+      } else if (!isAccepted || !view.isServing(state.latest(found.config))) {
         (found.source().isEmpty() ? empty : withCopy).add(found);
         silent.addAll(found.absent());
       }
@@ -258,7 +258,7 @@ final class Recoveries {
   }
 
   private boolean isRecovered(Inspection found, long version) {
-    return state.config(found.config.partition()).forcedAt() > version;
+    return state.latest(found.config).forcedAt() > version;
   }
 
   /** Inspects the partitions, and then makes a dry run or carries out the one that is accepted. */
@@ -321,7 +321,7 @@ final class Recoveries {
 
   /** Whether a primary may have been at work since the inspection began. */
   private boolean mayBeOutdated(Inspection found) {
-    Config config = state.config(found.config.partition());
+    Config config = state.latest(found.config);
     NodeView primary = fleet.find(config.primary().node());
     return config.term() != found.config.term()
         || (primary != null
@@ -370,7 +370,7 @@ final class Recoveries {
   }
 
   private void restart(Inspection found) {
-    long version = state.config(found.config.partition()).version();
+    long version = state.latest(found.config).version();
     orders.force(found.restartFrom(hostOf(found), version, "an operator"));
   }
 
@@ -387,9 +387,10 @@ final class Recoveries {
   }
 
   private boolean mayForce(Inspection found, long accepted) {
-    Config config = state.config(found.config.partition());
+    Config config = state.latest(found.config);
     RecoveryDryRuns.Offer offer = recoveryDryRuns.find(accepted, config.partition());
     return offer != null
+        && config.partition() == found.config.partition()
         && found.overdue.isEmpty()
         && offer.standsFor(config, fleet)
         && offer.isMetBy(found.kept())

@@ -58,6 +58,13 @@ final class RecoveryStakes {
 
   private static String goingOnFrom(Member source, Inspection found) {
     Config config = found.config;
+    if (found.remnantSource().isPresent()) {
+      return "It would go on from what %s still holds of %d of its %d partitions from before a regrouping. Every later write would be lost, and any other partition would start EMPTY."
+          .formatted(
+              NodeIds.processName(source.node()),
+              found.remnantOf(source).partitions(),
+              config.partitions().size());
+    }
     boolean wasMember =
         config.isComplete(source.node())
             && found.kept().index() >= config.evidence().floor().index();

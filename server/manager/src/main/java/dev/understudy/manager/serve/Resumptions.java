@@ -34,7 +34,7 @@ final class Resumptions {
   /** The primary logs the decision, so nothing is committed here. */
   static OperatorMessage.Reply answer(
       OperatorMessage.Resume request, ClusterState state, Fleet fleet) {
-    int number = state.hasPlan() ? state.plan().numberOf(request.partition()) : request.partition();
+    int number = state.numberOf(request.partition());
     List<String> lines = new ArrayList<>();
     for (NodeView view : fleet.views()) {
       NodeLink link = fleet.link(view);

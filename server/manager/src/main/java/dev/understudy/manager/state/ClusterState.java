@@ -8,6 +8,7 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.Role;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.Charter;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -25,12 +27,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The committed state and its indexes. Followers keep all of it, so they can lead at once. */
 public final class ClusterState {
   private static final int HISTORY_EVENTS = 5000;
+  private static final int LEAST_SKIP = 2048;
   static final int INDEX_BITS = 40;
 
   private final Shortfalls shortfalls;
@@ -47,8 +51,17 @@ public final class ClusterState {
   private final Doubts doubts = new Doubts();
   private final ArrayDeque<Event> history = new ArrayDeque<>();
 
-  /** By number. With streams, the places of the partitions stay empty. */
+  /** By number. The places of partitions in streams, and of streams that have ended, are empty. */
   private Config[] configs = {};
+
+  /** By partition, the number of its stream, or 0. It is empty until there is a stream. */
+  private int[] streamOf = {};
+
+  /** The partitions of the streams that this manager has seen end, for nodes that ask late. */
+  private final Map<Integer, PartitionRanges> ended = new HashMap<>();
+
+  /** No stream has had this number or a higher one. It is 0 while there are only the plan's. */
+  private int nextStream;
 
   private @Nullable ClusterPlan plan;
   private @Nullable Placement placement;
@@ -94,10 +107,16 @@ public final class ClusterState {
           .filter(entry -> entry.partitionCount() > 0)
           .forEach(entry -> witnesses.add(entry.record.node()));
       version = doubts.raise(batch.doubt, version, raftTerm, witnesses);
+      nextStream = nextStream == 0 ? 0 : pastForgotten(nextStream, version);
     }
     version =
         Math.max(raftTerm << INDEX_BITS | raftIndex, Math.max(version, batch.versionFloor) + 1);
     restore(batch);
+  }
+
+  /** Skips the numbers that may have been given out and forgotten, by another step each time. */
+  static int pastForgotten(int number, long version) {
+    return number + LEAST_SKIP + (int) (version % (4 * LEAST_SKIP));
   }
 
   /** Takes a chunk of a snapshot, whose configurations already have their versions. */
@@ -107,6 +126,7 @@ public final class ClusterState {
       configs = new Config[plan.firstNumber() + plan.configs()];
       shortfalls.setPartitions(configs.length);
     }
+    nextStream = Math.max(nextStream, batch.nextStream);
     level = Math.max(level, batch.level);
     schemas.addAll(batch.newSchemas);
     batch.nodes.forEach(this::putNode);
@@ -287,9 +307,7 @@ public final class ClusterState {
   }
 
   private void buildPlacement() {
-    placement =
-        new Placement(
-            plan().firstNumber(), plan().configs(), plan().replicas(), plan().copysetsPerNode());
+    placement = new Placement(configs.length, plan().replicas(), plan().copysetsPerNode());
     for (NodeEntry entry : nodesInOrder.values()) {
       placement.setNode(entry.record.node(), entry.record.rack(), entry.record.use());
     }
@@ -298,8 +316,7 @@ public final class ClusterState {
 
   /** A copy, in order of number. */
   public List<Config> placedConfigs() {
-    int first = plan == null ? 0 : plan.firstNumber();
-    return Arrays.asList(Arrays.copyOfRange(configs, first, first + placed));
+    return Arrays.stream(configs).filter(Objects::nonNull).toList();
   }
 
   /** How many partitions a configuration governs. */
@@ -312,6 +329,7 @@ public final class ClusterState {
       return draft;
     }
     reconfigurations++;
+    Config.OfStream stream = draft.stream();
     return new Config(
         draft.partition(),
         version,
@@ -327,11 +345,67 @@ public final class ClusterState {
         draft.successor(),
         draft.solo(),
         draft.forcedAt() == Outcomes.THIS_VERSION ? version : draft.forcedAt(),
-        draft.stream());
+        stream != null && stream.born() == Outcomes.THIS_VERSION
+            ? new Config.OfStream(stream.partitions(), version, stream.origin())
+            : stream);
+  }
+
+  /** A new stream ends whatever had any of its partitions. Its siblings bring the others. */
+  private void begin(Config config) {
+    int number = config.partition();
+    if (number >= configs.length) {
+      configs = Arrays.copyOf(configs, number + (number - plan().partitions()) / 2 + 64);
+      shortfalls.setPartitions(configs.length);
+    }
+    if (streamOf.length == 0) {
+      streamOf = new int[plan().partitions()];
+    }
+    if (number >= nextStream()) {
+      nextStream = number + 1;
+    }
+    for (int partition : config.partitions().stream().toArray()) {
+      Config parent = configs[numberOf(partition)];
+      if (parent != null) {
+        end(parent);
+      }
+      streamOf[partition] = number;
+    }
+  }
+
+  private void end(Config last) {
+    int number = last.partition();
+    configs[number] = null;
+    notes.remove(number);
+    if (last.stream() != null) {
+      ended.put(number, last.partitions());
+    }
+    for (int node : last.nodeIds()) {
+      NodeEntry entry = entry(node);
+      entry.remove(number);
+      entry.heldPartitions -= partitionsIn(last);
+      entry.lesserRoles -= last.isComplete(node) ? 0 : 1;
+    }
+    countPrimary(last, -1);
+    shortfalls.forget(last);
+    if (placement != null) {
+      placement.remove(number);
+    }
+  }
+
+  private void countPrimary(Config config, int sign) {
+    if (config.primary().node() != NodeIds.NONE) {
+      NodeEntry primary = entry(config.primary().node());
+      primary.primaries += sign;
+      primary.ledPartitions += sign * partitionsIn(config);
+      primary.lastAppointment = Math.max(primary.lastAppointment, config.term());
+    }
   }
 
   private void putConfig(Config config) {
     int partition = config.partition();
+    if (config.stream() != null && (partition >= configs.length || configs[partition] == null)) {
+      begin(config);
+    }
     Config before = configs[partition];
     configs[partition] = config;
     Change change = Change.of(config, before, lastChange);
@@ -348,16 +422,10 @@ public final class ClusterState {
         entry.remove(partition);
       }
     }
-    if (before != null && before.primary().node() != NodeIds.NONE) {
-      entry(before.primary().node()).primaries--;
-      entry(before.primary().node()).ledPartitions -= partitionsIn(before);
+    if (before != null) {
+      countPrimary(before, -1);
     }
-    if (config.primary().node() != NodeIds.NONE) {
-      NodeEntry primary = entry(config.primary().node());
-      primary.primaries++;
-      primary.ledPartitions += partitionsIn(config);
-      primary.lastAppointment = Math.max(primary.lastAppointment, config.term());
-    }
+    countPrimary(config, 1);
     shortfalls.classify(config);
     if (placement != null) {
       place(config, notes(partition));
@@ -421,9 +489,53 @@ public final class ClusterState {
     return placed > 0 && placed < plan().configs();
   }
 
-  /** Whether that is the number of a stream, or of a partition that is in none. */
+  /**
+   * Whether that is the number of a stream that has not ended, or of a partition that is in none.
+   */
   public boolean hasConfig(int number) {
-    return isLaidOut() && number >= plan().firstNumber() && number < configs.length;
+    return isLaidOut() && number >= 0 && number < configs.length && configs[number] != null;
+  }
+
+  /** That of the configuration which governs the partition. Any other number is left as it is. */
+  public int numberOf(int partition) {
+    return partition >= 0 && partition < streamOf.length && streamOf[partition] != 0
+        ? streamOf[partition]
+        : partition;
+  }
+
+  /**
+   * The numbers that now govern what a node holds, ascending.
+   *
+   * @param held numbers, which may have ended
+   * @param partitions those of its streams, if it has named them
+   */
+  public List<Integer> numbersFor(Collection<Integer> held, @Nullable PartitionRanges partitions) {
+    IntStream inStreams =
+        Stream.concat(held.stream().map(ended::get), Stream.ofNullable(partitions))
+            .filter(Objects::nonNull)
+            .flatMapToInt(PartitionRanges::stream);
+    return IntStream.concat(held.stream().mapToInt(Integer::intValue), inStreams)
+        .map(this::numberOf)
+        .filter(this::hasConfig)
+        .distinct()
+        .sorted()
+        .boxed()
+        .toList();
+  }
+
+  /** The lowest number that a new stream may get. */
+  public int nextStream() {
+    return Math.max(nextStream, plan().partitions() + plan().streams());
+  }
+
+  /** The same, or 0 if no regrouping has taken one, so that earlier releases can read the state. */
+  public int nextStreamIfAny() {
+    return nextStream;
+  }
+
+  /** Whether any partition is in a stream. */
+  public boolean hasStreams() {
+    return streamOf.length > 0;
   }
 
   public boolean hasPartition(int partition) {
@@ -443,7 +555,14 @@ public final class ClusterState {
 
   /** The partition's own configuration, or its stream's. It also takes a stream's number. */
   public Config configOf(int partition) {
-    return configs[plan().numberOf(partition)];
+    return configs[numberOf(partition)];
+  }
+
+  /** What has become of that configuration. If it has ended, that of its first partition. */
+  public Config latest(Config earlier) {
+    return hasConfig(earlier.partition())
+        ? config(earlier.partition())
+        : configOf(earlier.partitions().first());
   }
 
   public Placement placement() {

@@ -25,12 +25,17 @@ import org.jspecify.annotations.Nullable;
  * applying it decides nothing.
  */
 public final class Outcomes {
-  /** In a configuration's version, term or {@code forcedAt}: the version that this batch gets. */
+  /**
+   * In a configuration's version, term, {@code forcedAt} or {@code born}: the version that this
+   * batch gets.
+   */
   public static final long THIS_VERSION = -1;
 
   private static final int FORMAT = 3;
 
-  /** The count of streams, and then format 3. Only a batch whose plan has streams is written so. */
+  /**
+   * The plan's count of streams, {@link #nextStream}, and then format 3. It is for either alone.
+   */
   private static final int STREAMS_FORMAT = 4;
 
   private static final Codec<Body> BODY = Records.codec(Body.class);
@@ -80,6 +85,9 @@ public final class Outcomes {
 
   /** The feature level that is enabled from here on, or 0 if it does not change. */
   public int level;
+
+  /** No stream has had this number or a higher one. It is 0 but in a whole state. */
+  int nextStream;
 
   /** Null if it does not change. */
   public @Nullable Role role;
@@ -201,8 +209,8 @@ public final class Outcomes {
 
   public byte[] encode() {
     Encoder out = new Encoder(256);
-    if (plan != null && plan.streams() > 0) {
-      out.putByte(STREAMS_FORMAT).putVar(plan.streams());
+    if (plan != null && (plan.streams() > 0 || nextStream > 0)) {
+      out.putByte(STREAMS_FORMAT).putVar(plan.streams()).putVar(nextStream);
     } else {
       out.putByte(FORMAT);
     }
@@ -253,8 +261,10 @@ public final class Outcomes {
               + STREAMS_FORMAT);
     }
     int streams = format == STREAMS_FORMAT ? in.getVarInt() : 0;
+    int nextStream = format == STREAMS_FORMAT ? in.getVarInt() : 0;
     Body body = BODY.decode(in);
     Outcomes batch = of(body, ConfigList.CODEC.decode(in));
+    batch.nextStream = nextStream;
     if (batch.plan != null) {
       batch.plan = batch.plan.withoutStreams().with(streams);
     }

@@ -6,6 +6,7 @@ import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Openings;
+import dev.understudy.protocol.Regrouping;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -33,7 +34,16 @@ public final class RebuiltState {
    *
    * @param blank those of which it stores nothing, though it is not known to have lost anything
    */
-  public record Disk(long id, Set<Integer> intact, IntPredicate blank) {}
+  public record Disk(long id, Set<Integer> intact, IntPredicate blank) {
+    /** It need not have heard yet of a stream whose parents it holds. */
+    boolean vouchesFor(Config config) {
+      Regrouping origin = config.origin();
+      return intact.contains(config.partition())
+          || (origin != null
+              && !origin.parents().isEmpty()
+              && origin.parents().stream().allMatch(parent -> intact.contains(parent.number())));
+    }
+  }
 
   /**
    * Begins an epoch.
@@ -217,9 +227,12 @@ public final class RebuiltState {
    *
    * @param wallMillis sets the later versions apart from those of a rebuild that other nodes
    *     answered, and that may have got the same epoch
+   * @param nextStream above every number that any node holds
    */
-  public void complete(Outcomes batch, long wallMillis) {
+  public void complete(Outcomes batch, long wallMillis, int nextStream) {
     batch.plan = plan;
+    batch.nextStream =
+        nextStream > plan.partitions() ? ClusterState.pastForgotten(nextStream, wallMillis) : 0;
     List<Long> lastChanges = Collections.nCopies(batch.nodes.size(), version);
     batch.totals =
         new Outcomes.Totals(
@@ -232,7 +245,7 @@ public final class RebuiltState {
 
   private Member doubted(Config last, int node, long disk) {
     Disk answered = disks.getOrDefault(node, NO_DISK);
-    boolean intact = answered.id == disk && answered.intact.contains(last.partition());
+    boolean intact = answered.id == disk && answered.vouchesFor(last);
     return new Member(node, disk, intact ? Member.DOUBTED : Member.LOST);
   }
 

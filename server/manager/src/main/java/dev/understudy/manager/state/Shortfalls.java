@@ -4,6 +4,7 @@ import dev.understudy.manager.index.PartitionSet;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
+import java.util.Arrays;
 import java.util.function.LongSupplier;
 
 /** The index of the partitions that lack something. */
@@ -21,7 +22,14 @@ final class Shortfalls {
   }
 
   void setPartitions(int count) {
-    shortSinceNanos = new long[count];
+    shortSinceNanos = Arrays.copyOf(shortSinceNanos, count);
+  }
+
+  void forget(Config ended) {
+    unsettled.set(ended.partition(), false);
+    if (underReplicated.set(ended.partition(), false)) {
+      shortPartitions -= ClusterState.partitionsIn(ended);
+    }
   }
 
   void classify(Config config) {

@@ -334,7 +334,7 @@ public final class ManagerSession implements Managers {
 
   private ReportMessage.Holding holding(int partition) {
     if (!log.holds(partition)) {
-      return new ReportMessage.Holding(partition, false, 0, 0, null, null, 0);
+      return new ReportMessage.Holding(partition, false, 0, 0, null, null, 0, null);
     }
     Position end = state.partition(partition).recoverableEnd();
     byte[] note = log.partition(partition).note();
@@ -348,7 +348,8 @@ public final class ManagerSession implements Managers {
         end == null ? 0 : end.index(),
         log.partition(partition).isDamaged() ? null : log.partition(partition).summary(),
         StoredConfig.in(note),
-        end == null ? 0 : Math.max(0, end.index() - settled));
+        end == null ? 0 : Math.max(0, end.index() - settled),
+        null);
   }
 
   /** What one manager says. */

@@ -91,7 +91,8 @@ final class Registration {
             node.damagedPartitions(),
             node.damagedPartitions().stream()
                 .filter(each -> log.partition(each).endBeforeDamage() != null)
-                .toList()));
+                .toList(),
+            null));
   }
 
   /** A registered node goes on serving, since its own managers may yet return. */

@@ -169,6 +169,7 @@ final class ScenarioKeys {
           Map.entry("min_copies", whole(1, 2)),
           Map.entry("copysets", whole(0, 1000)),
           Map.entry("streams", whole(0, 1_000_000)),
+          Map.entry("regroup", whole(0, 1000)),
           Map.entry("id_window", time(MILLISECOND)),
           Map.entry("segment_bytes", size(1, 1L << 30)),
           Map.entry("log_bytes", SIZE),

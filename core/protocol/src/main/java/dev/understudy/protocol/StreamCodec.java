@@ -1,0 +1,84 @@
+package dev.understudy.protocol;
+
+import dev.understudy.protocol.wire.Codec;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.protocol.wire.Records;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Writes what never changes about a stream. Gathered partitions are mostly every third, and a
+ * failure sends dozens of these, so equal runs at equal distances are written once.
+ */
+final class StreamCodec implements Codec<Config.OfStream> {
+  private static final Codec<Regrouping> ORIGIN = Records.codec(Regrouping.class);
+
+  @Override
+  public void encode(Config.OfStream stream, Encoder out) {
+    put(stream.partitions(), out);
+    Regrouping origin = stream.origin();
+    out.putSigned(stream.born()).putVar(origin == null ? 0 : origin.children().size());
+    if (origin != null) {
+      for (Regrouping.Child child : origin.children()) {
+        put(child.partitions(), out.putVar(child.number()));
+      }
+      ORIGIN.encode(origin.withChildren(List.of()), out);
+    }
+  }
+
+  @Override
+  public Config.OfStream decode(Decoder in) {
+    PartitionRanges partitions = ranges(in);
+    long born = in.getSigned();
+    List<Regrouping.Child> children = new ArrayList<>();
+    for (int left = in.getCount(); left > 0; left--) {
+      int number = in.getVarInt();
+      PartitionRanges its = ranges(in);
+      children.add(new Regrouping.Child(number, its.equals(partitions) ? partitions : its));
+    }
+    return new Config.OfStream(
+        partitions,
+        born,
+        children.isEmpty() ? null : ORIGIN.decode(in).withChildren(List.copyOf(children)));
+  }
+
+  private static void put(PartitionRanges partitions, Encoder out) {
+    List<PartitionRanges.Run> runs = partitions.runs();
+    for (int from = 0, to = 1; from < runs.size(); to++) {
+      int count = runs.get(from).count();
+      if (to == runs.size() || runs.get(to).count() != count || gap(runs, to) != gap(runs, from)) {
+        out.putVar(to - from).putVar(gap(runs, from)).putVar(count);
+        from = to;
+      }
+    }
+    out.putVar(0);
+  }
+
+  private static int gap(List<PartitionRanges.Run> runs, int at) {
+    int end = at == 0 ? 0 : runs.get(at - 1).first() + runs.get(at - 1).count();
+    return runs.get(at).first() - end;
+  }
+
+  private static PartitionRanges ranges(Decoder in) {
+    List<PartitionRanges.Run> runs = new ArrayList<>();
+    long end = 0;
+    int before = 0;
+    for (int alike = in.getVarInt(); alike > 0; alike = in.getVarInt()) {
+      long gap = in.getVarInt();
+      int count = in.getVarInt();
+      if (count == 0 || end + alike * (gap + count) > Partitioning.MAX_PARTITIONS) {
+        throw new MalformedException("a stream has partitions that no cluster has");
+      }
+      for (; alike > 0; alike--, before += count, end += gap + count) {
+        runs.add(new PartitionRanges.Run((int) (end + gap), count, before));
+      }
+    }
+    try {
+      return new PartitionRanges(runs);
+    } catch (IllegalArgumentException unsound) {
+      throw new MalformedException(String.valueOf(unsound.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,253 @@
+package dev.understudy.manager.decide;
+
+import dev.understudy.manager.Policy;
+import dev.understudy.manager.health.NodeView;
+import dev.understudy.manager.link.NodeLink;
+import dev.understudy.manager.state.ClusterState;
+import dev.understudy.manager.state.Outcomes;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.EntryId;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.Openings;
+import dev.understudy.protocol.Proposal;
+import dev.understudy.protocol.Regrouping;
+import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.protocol.wire.Levels;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Ends streams and begins others, as {@link Shares} wishes. A primary is asked for the ends of one
+ * regrouping at a time. Once all have come, one decision compares their versions and sets the
+ * children. An end that comes to nothing is answered as any proposal is, with a new term.
+ */
+public final class Regroupings {
+  private static final long PATIENCE_NANOS = 1_000_000_000L;
+
+  /** Leaves a primary's loop to its calls for most of the time. */
+  private static final long PAUSE_NANOS = 20_000_000L;
+
+  /** Longer than a new stream takes to show its load, and so whether it is to merge again. */
+  private static final long LULL_NANOS = 6_000_000_000L;
+
+  private final PartitionFacts facts;
+  private final ClusterState state;
+  private final PartitionHolds holds;
+  private final Shares shares;
+  private final boolean isOn;
+  private final Consumer<Proposal> refuse;
+  private final Map<Integer, Turns> byPrimary = new TreeMap<>();
+  private long busyUntilNanos;
+
+  /** What is wished of one primary. It has been asked for the first, if that has a deadline. */
+  private static final class Turns {
+    final ArrayDeque<Shares.Wish> wishes = new ArrayDeque<>();
+    final Map<Integer, Proposal> ends = new TreeMap<>();
+    boolean isAsked;
+    long dueNanos;
+  }
+
+  Regroupings(
+      PartitionFacts facts, PartitionHolds holds, Policy policy, Consumer<Proposal> refuse) {
+    this.facts = facts;
+    this.holds = holds;
+    this.refuse = refuse;
+    state = facts.state;
+    isOn = policy.streamsPerLoop() > 0;
+    shares = new Shares(facts, policy.streamsPerLoop());
+  }
+
+  /**
+   * Whether the counts of streams are changing, so that evening them out would move data in vain.
+   */
+  boolean areUnderWay() {
+    return facts.agenda.now() < busyUntilNanos;
+  }
+
+  public void onReport(NodeLink link) {
+    if (isOn && state.isLaidOut() && state.level() >= Levels.THIRD && !link.life().isLogKeeper()) {
+      link.send(new ReportMessage.AskLoads());
+    }
+  }
+
+  public void onLoads(NodeView view, ReportMessage.Loads loads) {
+    shares.onLoads(view, loads);
+    if (!mayRegroup() || byPrimary.containsKey(view.node())) {
+      return;
+    }
+    List<Config> free =
+        Arrays.stream(view.entry().partitions())
+            .mapToObj(state::config)
+            .filter(config -> config.primary().equals(view.life()) && isFree(config))
+            .toList();
+    List<Shares.Wish> wishes = shares.wishes(view, free);
+    if (!wishes.isEmpty()) {
+      busyUntilNanos = facts.agenda.now() + LULL_NANOS;
+    } else if (facts.agenda.rarely("manager: streams are regrouped for no reason")) {
+      wishes = shares.anyWish(view, free);
+    }
+    if (!wishes.isEmpty()) {
+      byPrimary.computeIfAbsent(view.node(), unused -> new Turns()).wishes.addAll(wishes);
+      facts.agenda.wake();
+    }
+  }
+
+  /** Managers that may be old images could give out a number again, until all nodes are heard. */
+  private boolean mayRegroup() {
+    return !state.doubts().awaitsAnyone() && !facts.agenda.isRushed();
+  }
+
+  /** Whether it still has that version, and nobody but its members, which all are sure. */
+  private boolean isFree(Config config) {
+    int number = config.partition();
+    return state.hasConfig(number)
+        && state.config(number).version() == config.version()
+        && state.isSettled(number)
+        && !state.hasNotes(number)
+        && !config.isRecovering()
+        && !holds.isHeld(number);
+  }
+
+  /** Returns false if nothing waits for that end. The proposal must be current. */
+  boolean takes(Member proposer, Proposal end) {
+    Turns turns = byPrimary.get(proposer.node());
+    if (turns == null
+        || !turns.isAsked
+        || turns.wishes.element().parents().stream()
+            .noneMatch(
+                each -> each.partition() == end.partition() && each.version() == end.version())) {
+      return false;
+    }
+    turns.ends.put(end.partition(), end);
+    facts.agenda.wake();
+    return true;
+  }
+
+  /** It comes last in a round, so that any other change of a parent has been drafted. */
+  void act(Round round) {
+    if (!byPrimary.isEmpty()) {
+      byPrimary.values().forEach(turns -> act(turns, round));
+      byPrimary.values().removeIf(turns -> turns.wishes.isEmpty());
+    }
+  }
+
+  private void act(Turns turns, Round round) {
+    long now = facts.agenda.now();
+    if (!turns.isAsked) {
+      while (!turns.wishes.isEmpty() && !stands(turns.wishes.element(), round)) {
+        turns.wishes.remove();
+      }
+      if (!turns.wishes.isEmpty() && now >= turns.dueNanos) {
+        ask(turns);
+      }
+      return;
+    }
+    Shares.Wish wish = turns.wishes.element();
+    boolean stands = stands(wish, round);
+    if (stands && turns.ends.size() == wish.parents().size()) {
+      decide(wish, turns.ends, round);
+      busyUntilNanos = areUnderWay() ? now + LULL_NANOS : 0;
+      turns.dueNanos = Long.MAX_VALUE;
+      round.afterCommit.add(() -> pause(turns));
+    } else if (!stands || now >= turns.dueNanos) {
+      facts.agenda.reached("manager: a regrouping is given up");
+      turns.ends.values().forEach(refuse);
+      pause(turns);
+    } else {
+      return;
+    }
+    turns.wishes.remove();
+    turns.ends.clear();
+    turns.isAsked = false;
+  }
+
+  private void pause(Turns turns) {
+    turns.dueNanos = facts.agenda.now() + PAUSE_NANOS;
+    facts.agenda.after(PAUSE_NANOS, facts.agenda::wake);
+  }
+
+  private boolean stands(Shares.Wish wish, Round round) {
+    return mayRegroup()
+        && wish.parents().stream()
+            .allMatch(each -> isFree(each) && !round.changes(each.partition()))
+        && wish.parents().get(0).members().stream()
+            .allMatch(each -> facts.isRunning(each) && facts.view(each).record().isAccepting());
+  }
+
+  private void ask(Turns turns) {
+    List<Config> parents = turns.wishes.element().parents();
+    NodeLink link = facts.fleet.link(facts.view(parents.get(0).primary()));
+    turns.isAsked = true;
+    turns.dueNanos = facts.agenda.now() + PATIENCE_NANOS;
+    if (link != null) {
+      link.send(
+          new ReportMessage.End(
+              parents.stream().map(Config::partition).toList(),
+              parents.stream().map(Config::version).toList()));
+    }
+  }
+
+  private void decide(Shares.Wish wish, Map<Integer, Proposal> ends, Round round) {
+    facts.agenda.reached("manager: streams are regrouped");
+    List<Config> parents = wish.parents();
+    Config any = parents.get(0);
+    round.begin(
+        new Regrouping(
+                ends.values().stream()
+                    .map(
+                        end ->
+                            new Regrouping.Parent(
+                                end.partition(), Objects.requireNonNull(end.basis()).floor()))
+                    .toList(),
+                wish.children().stream()
+                    .map(each -> new Regrouping.Child(round.newStream(), each))
+                    .toList(),
+                parents.stream().mapToLong(Config::term).max().orElseThrow(),
+                any.primary(),
+                any.members(),
+                any.solo(),
+                any.forcedAt(),
+                sharedOpenings(parents),
+                sharedGaps(parents))
+            .firstConfigs(Outcomes.THIS_VERSION));
+  }
+
+  /** Their indexes are of other logs, so they are put where they exclude no entry. */
+  private static Openings sharedOpenings(List<Config> parents) {
+    List<Openings> all = parents.stream().map(each -> each.evidence().openings()).toList();
+    Function<Function<Openings, List<EntryId>>, List<EntryId>> terms =
+        kind ->
+            all.stream()
+                .flatMap(each -> kind.apply(each).stream())
+                .map(EntryId::term)
+                .distinct()
+                .sorted()
+                .map(term -> new EntryId(term, Long.MAX_VALUE))
+                .toList();
+    long forgotten = all.stream().mapToLong(Openings::forgottenTerm).max().orElseThrow();
+    return new Openings(List.of(), List.of(), forgotten)
+        .with(new Openings(terms.apply(Openings::doubted), terms.apply(Openings::restarted), 0));
+  }
+
+  /** A term that any parent knows of is none that the managers have forgotten. */
+  private static List<Config.Gap> sharedGaps(List<Config> parents) {
+    Map<Long, Config.Gap> byEnd = new TreeMap<>();
+    parents.stream()
+        .flatMap(each -> each.evidence().gaps().stream())
+        .forEach(
+            gap ->
+                byEnd.merge(
+                    gap.beforeTerm(),
+                    gap,
+                    BinaryOperator.maxBy(Comparator.comparingLong(Config.Gap::afterTerm))));
+    return List.copyOf(byEnd.values());
+  }
+}
