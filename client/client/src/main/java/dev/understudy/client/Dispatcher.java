@@ -3,6 +3,7 @@ package dev.understudy.client;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Condition;
+import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.routes.Directory;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -220,6 +222,8 @@ final class Dispatcher implements NodeConnection.Listener {
       onResponse(link, response);
     } else if (message instanceof CallMessage.Located answer) {
       onLocated(answer, false);
+    } else if (message instanceof CallMessage.StreamLocated answer) {
+      onLocated(answer);
     } else if (message instanceof CallMessage.Suspected hint) {
       onSuspected(links.existing(hint.node()));
     } else if (message instanceof CallMessage.Pong pong) {
@@ -376,19 +380,41 @@ final class Dispatcher implements NodeConnection.Listener {
       survey.onRoute(answer.partition());
     }
     Lane lane = lanes.get(answer.partition());
-    if (lane == null || (lane.isEmpty() && !lane.hasTimedOut())) {
-      return news;
-    }
-    if (news) {
-      lane.onNewRoute();
-      sweeper.agenda.wake(lane);
-      if (!lane.isEmpty()) {
-        advance(lane, env.nanos());
-      }
-    } else if (!fromManager) {
-      laneRouter.onNoNews(lane, answer.route() == null);
+    if (lane != null && (news || !fromManager)) {
+      onAnswer(lane, news, answer.route() == null);
     }
     return news;
+  }
+
+  private void onLocated(CallMessage.StreamLocated answer) {
+    boolean news = routes.learn(answer);
+    PartitionRanges partitions = answer.partitions();
+    if (news) {
+      survey.onRoutes(partitions);
+    }
+    Stream<Lane> affected =
+        lanes.size() < partitions.size()
+            ? lanes.values().stream().filter(lane -> partitions.contains(lane.partition))
+            : partitions.stream().mapToObj(lanes::get).filter(Objects::nonNull);
+    // Each is sent at once, and the node runs them in that order.
+    affected
+        .sorted(Comparator.comparingLong(Lane::waitingSinceNanos))
+        .toList()
+        .forEach(lane -> onAnswer(lane, news, false));
+  }
+
+  private void onAnswer(Lane lane, boolean news, boolean clueless) {
+    if (lane.isEmpty() && !lane.hasTimedOut()) {
+      return;
+    } else if (!news) {
+      laneRouter.onNoNews(lane, clueless);
+      return;
+    }
+    lane.onNewRoute();
+    sweeper.agenda.wake(lane);
+    if (!lane.isEmpty()) {
+      advance(lane, env.nanos());
+    }
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.Route;
 import dev.understudy.protocol.routes.Directory;
 import dev.understudy.protocol.routes.Routes;
@@ -92,6 +93,12 @@ final class TimeSurvey {
       }
       ask(route.primary());
       route.backups().forEach(this::ask);
+    }
+  }
+
+  void onRoutes(PartitionRanges learned) {
+    if (learned.contains(partition)) {
+      onRoute(partition);
     }
   }
 

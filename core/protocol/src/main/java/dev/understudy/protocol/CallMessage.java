@@ -129,6 +129,17 @@ public sealed interface CallMessage {
   record Located(int partition, @Nullable Route route, List<NodeAddress> addresses)
       implements CallMessage, AboutPartition {}
 
+  /**
+   * Takes the place of a {@link Located} for a partition in a stream, since the route is that of
+   * all these. It is only for a client whose greeting shows a build of the third feature level.
+   */
+  record StreamLocated(Route route, List<NodeAddress> addresses, PartitionRanges partitions)
+      implements CallMessage {
+    public StreamLocated(Config stream, List<NodeAddress> addresses) {
+      this(stream.route(), addresses, stream.partitions());
+    }
+  }
+
   /** Asks for each {@link Suspected} and {@link Share}, which earlier clients cannot read. */
   record AskForSuspects() implements CallMessage {}
 
@@ -191,6 +202,7 @@ public sealed interface CallMessage {
           .with(40, Share.class)
           .with(80, Suspected.class)
           .with(81, AskForSuspects.class)
+          .with(82, StreamLocated.class)
           .with(90, AskBearings.class)
           .with(91, Bearings.class)
           .frozen(92, AskEarlierTime.class, (m, out) -> {}, in -> new AskEarlierTime())

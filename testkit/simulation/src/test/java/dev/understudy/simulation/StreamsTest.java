@@ -6,6 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.CallMessage.Locate;
+import dev.understudy.protocol.CallMessage.Located;
+import dev.understudy.protocol.CallMessage.StreamLocated;
+import dev.understudy.protocol.wire.Levels;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -41,6 +45,43 @@ class StreamsTest {
       story.start(first);
       story.awaitWhole(3);
       appendToAll(story, 3);
+    }
+  }
+
+  @Test
+  void aClientHearsOfAFailoverOnceForEachStream() {
+    try (Story story = story()) {
+      appendToAll(story, 1);
+      int first = story.primary();
+      List<String> moved =
+          USERS.stream().filter(user -> story.config(user).primary().node() == first).toList();
+      story.stop(first, Machine::kill);
+      assertEquals(2L, story.client.send("append", moved.get(0), "x").result());
+      story.run(ofSeconds(2));
+      long questions = story.count(Seen.sent(Locate.class));
+
+      moved.stream()
+          .skip(1)
+          .forEach(user -> assertEquals(2L, story.client.send("append", user, "x").result()));
+
+      assertTrue(moved.size() > 5);
+      assertEquals(questions, story.count(Seen.sent(Locate.class)));
+      assertEquals(0, story.count(Seen.sent(Located.class)));
+    }
+  }
+
+  /** It would close a connection on which it got a message of a later level. */
+  @Test
+  void aReleasedClientFollowsAFailover() {
+    try (Story story = story()) {
+      story.world.install(Levels.SECOND);
+      StoryClient released = new StoryClient(story);
+      assertEquals(1L, released.send("append", Story.USER, "x").result());
+
+      story.stop(story.primary(), Machine::kill);
+
+      assertEquals(2L, released.send("append", Story.USER, "x").result());
+      assertEquals(0, story.count(Seen.sent(StreamLocated.class)));
     }
   }
 

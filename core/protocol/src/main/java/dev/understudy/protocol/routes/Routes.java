@@ -3,6 +3,7 @@ package dev.understudy.protocol.routes;
 import dev.understudy.env.Address;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.Route;
 import dev.understudy.protocol.wire.MalformedException;
 import java.util.Arrays;
@@ -21,9 +22,58 @@ public final class Routes {
   private int partitions;
   private int generation;
 
+  /** A page, and the changes to it in blocks, which are made as they are needed. */
   private static final class Shelf {
+    private static final int BLOCK = 64;
+
     @Nullable RoutePage page;
-    final Map<Integer, Route> changes = new HashMap<>();
+
+    /** How many partitions have changed one by one since the page was loaded. */
+    int loneChanges;
+
+    private @Nullable Route @Nullable [] @Nullable [] blocks;
+
+    @Nullable Route change(int partition) {
+      @Nullable Route[] block = blocks == null ? null : blocks[blockOf(partition)];
+      return block == null ? null : block[partition % BLOCK];
+    }
+
+    private static int blockOf(int partition) {
+      return partition % RoutePage.PARTITIONS / BLOCK;
+    }
+
+    /** Returns whether the route is newer than the one held. */
+    boolean learn(int partition, Route route) {
+      Route held = change(partition);
+      if (held != null
+          ? route.version() <= held.version()
+          : page != null && route.version() <= page.version()) {
+        return false;
+      }
+      if (blocks == null) {
+        blocks = new Route[RoutePage.PARTITIONS / BLOCK][];
+      }
+      @Nullable Route[] block = blocks[blockOf(partition)];
+      if (block == null) {
+        block = new Route[BLOCK];
+        blocks[blockOf(partition)] = block;
+      }
+      block[partition % BLOCK] = route;
+      return true;
+    }
+
+    void load(int number, RoutePage newer) {
+      Shelf before = new Shelf();
+      before.blocks = blocks;
+      page = newer;
+      blocks = null;
+      loneChanges = 0;
+      for (int at = 0; before.blocks != null && at < newer.size(); at++) {
+        int partition = number * RoutePage.PARTITIONS + at;
+        Route route = before.change(partition);
+        loneChanges += route != null && learn(partition, route) ? 1 : 0;
+      }
+    }
   }
 
   public void setPartitions(int count) {
@@ -54,7 +104,7 @@ public final class Routes {
   /** The primary, or {@link NodeIds#NONE}. It allocates nothing while routes are unchanged. */
   public int primary(int partition) {
     Shelf shelf = shelves[RoutePage.pageOf(partition)];
-    Route changed = shelf.changes.isEmpty() ? null : shelf.changes.get(partition);
+    Route changed = shelf.change(partition);
     if (changed != null) {
       return changed.primary();
     }
@@ -63,7 +113,7 @@ public final class Routes {
 
   public @Nullable Route route(int partition) {
     Shelf shelf = shelves[RoutePage.pageOf(partition)];
-    Route changed = shelf.changes.get(partition);
+    Route changed = shelf.change(partition);
     return changed != null || shelf.page == null ? changed : shelf.page.route(partition);
   }
 
@@ -86,11 +136,12 @@ public final class Routes {
     if (route == null || answer.partition() < 0 || answer.partition() >= partitions) {
       return false;
     }
-    Route held = route(answer.partition());
-    boolean newer = held == null || route.version() > held.version();
+    Shelf shelf = shelves[RoutePage.pageOf(answer.partition())];
+    boolean isFirstChange = shelf.change(answer.partition()) == null;
+    boolean newer = shelf.learn(answer.partition(), route);
     if (newer) {
       generation++;
-      shelves[RoutePage.pageOf(answer.partition())].changes.put(answer.partition(), route);
+      shelf.loneChanges += isFirstChange ? 1 : 0;
     }
     if (newer || fromManager) {
       answer.addresses().forEach(each -> addresses.put(each.node(), each.address()));
@@ -98,9 +149,25 @@ public final class Routes {
     return newer;
   }
 
+  /** The same for a stream. It returns whether the route is newer for any of its partitions. */
+  public boolean learn(CallMessage.StreamLocated answer) {
+    boolean newer = false;
+    for (PartitionRanges.Run run : answer.partitions().runs()) {
+      int end = Math.min(partitions, run.first() + run.count());
+      for (int partition = run.first(); partition < end; partition++) {
+        newer |= shelves[RoutePage.pageOf(partition)].learn(partition, answer.route());
+      }
+    }
+    if (newer) {
+      generation++;
+      answer.addresses().forEach(each -> addresses.put(each.node(), each.address()));
+    }
+    return newer;
+  }
+
   /** Whether the change just learned for a partition makes its page worth loading. */
   public boolean wantsReload(int partition) {
-    return shelves[RoutePage.pageOf(partition)].changes.size() % CHANGES_PER_RELOAD == 0;
+    return shelves[RoutePage.pageOf(partition)].loneChanges % CHANGES_PER_RELOAD == 0;
   }
 
   public void load(int number, RoutePage page) {
@@ -110,8 +177,7 @@ public final class Routes {
     Shelf shelf = shelves[number];
     if (shelf.page == null || page.version() >= shelf.page.version()) {
       generation++;
-      shelf.page = page;
-      shelf.changes.values().removeIf(route -> route.version() <= page.version());
+      shelf.load(number, page);
     }
   }
 }

@@ -5,14 +5,13 @@ import dev.understudy.node.replica.Caller;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.CallMessage.Request;
 import dev.understudy.protocol.CallMessage.Status;
-import dev.understudy.protocol.Config;
 import dev.understudy.protocol.ConnectionClock;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.call.CallPeek;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One client's connection. It passes on the requests that have time and room, and answers. */
@@ -38,12 +37,10 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
   private final LargeReads largeReads = new LargeReads(() -> channel().backlogBytes());
 
   /** A lambda that a failover first made would cost the compiled code around it. */
-  private final Consumer<CallMessage> sender = this::send;
+  private final Locator.Asker asker = new Locator.Asker(this::send);
 
   private @Nullable Channel<CallMessage> channel;
   private long toldAgeNanos;
-  private int toldPartition;
-  private long toldVersion;
   private int uncheckedBytes;
   private int openCalls;
   private boolean isMuted;
@@ -62,6 +59,7 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
   @Override
   public void onOpen(Channel<CallMessage> opened, Hello hello) {
     channel = opened;
+    asker.knowsStreams = hello.levels().built() >= Levels.THIRD;
     toldAgeNanos = parts.clock().turnNanos();
     clock.set(0, toldAgeNanos);
     opened.onOverdue(millis -> calls.shares.onSocketWait(millis * 1_000_000L));
@@ -95,7 +93,7 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
     if (message instanceof Request request) {
       onRequest(request);
     } else if (message instanceof CallMessage.Locate locate) {
-      calls.locator.locate(locate, sender);
+      calls.locator.locate(locate, asker);
     } else if (message instanceof CallMessage.Ping) {
       send(new CallMessage.Pong(parts.clock().wallMillis()));
     } else if (message instanceof CallMessage.AskEarlierTime) {
@@ -306,12 +304,7 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
 
     @Override
     public void redirect(long tag, int partition, Status status) {
-      Config config = calls.replicas.configOf(partition);
-      if (config != null && (partition != toldPartition || config.version() != toldVersion)) {
-        toldPartition = partition;
-        toldVersion = config.version();
-        send(calls.locator.located(partition));
-      }
+      calls.locator.tellIfNew(partition, asker);
       answer(tag, status, EMPTY);
     }
   }

@@ -7,9 +7,12 @@ import dev.understudy.protocol.CallMessage.Located;
 import dev.understudy.protocol.Config;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Holds clients' questions about a partition until there is news. They hear of a successor the
@@ -27,43 +30,90 @@ final class Locator {
 
   private int questions;
 
-  private record Waiting(long sinceNanos, Config known, List<Client> clients) {}
+  /** Those that know streams ask once for all partitions of one. */
+  private record Waiting(
+      long sinceNanos, Config known, List<Question> ofPartitions, Set<Asker> ofStream) {}
 
-  private record Client(int partition, Consumer<CallMessage> reply) {}
+  private record Question(int partition, Asker asker) {}
+
+  /** One client, and what it has been told. */
+  static final class Asker {
+    private final Consumer<CallMessage> sender;
+    private final Long2LongHashMap toldVersionByStream = new Long2LongHashMap(0);
+    private int toldPartition;
+    private long toldVersion;
+    boolean knowsStreams;
+
+    Asker(Consumer<CallMessage> sender) {
+      this.sender = sender;
+    }
+  }
 
   Locator(NodeClock clock, Replicas replicas) {
     this.clock = clock;
     this.replicas = replicas;
   }
 
-  void locate(CallMessage.Locate question, Consumer<CallMessage> client) {
-    Config config = replicas.configOf(question.partition());
-    if (config == null
-        || config.version() > question.knownVersion()
-        || questions >= MAX_QUESTIONS) {
-      client.accept(located(question.partition()));
-    } else {
-      questions++;
-      byNumber
-          .computeIfAbsent(
+  void locate(CallMessage.Locate question, Asker asker) {
+    int partition = question.partition();
+    Config config = replicas.configOf(partition);
+    boolean isOfStream = config != null && config.stream() != null && asker.knowsStreams;
+    if (config != null
+        && config.version() <= question.knownVersion()
+        && questions < MAX_QUESTIONS) {
+      Waiting waiting =
+          byNumber.computeIfAbsent(
               config.partition(),
-              unused -> new Waiting(clock.turnNanos(), config, new ArrayList<>()))
-          .clients()
-          .add(new Client(question.partition(), client));
+              unused ->
+                  new Waiting(
+                      clock.turnNanos(), config, new ArrayList<>(), new LinkedHashSet<>(0)));
+      boolean isNew =
+          isOfStream
+              ? waiting.ofStream.add(asker)
+              : waiting.ofPartitions.add(new Question(partition, asker));
+      questions += isNew ? 1 : 0;
+    } else if (isOfStream) {
+      tellIfNew(partition, asker);
+    } else {
+      asker.sender.accept(replicas.located(partition));
     }
   }
 
-  Located located(int partition) {
-    return replicas.located(partition);
+  /** Says where a partition is, unless that has just been said. */
+  void tellIfNew(int partition, Asker asker) {
+    Config config = replicas.configOf(partition);
+    if (config == null) {
+      return;
+    } else if (config.stream() != null && asker.knowsStreams) {
+      if (asker.toldVersionByStream.get(config.partition()) != config.version()) {
+        tellOfStream(partition, asker);
+      }
+    } else if (partition != asker.toldPartition || config.version() != asker.toldVersion) {
+      asker.toldPartition = partition;
+      asker.toldVersion = config.version();
+      asker.sender.accept(replicas.located(partition));
+    }
   }
 
-  void onRouteChanged(int partition) {
-    Waiting waiting = byNumber.remove(partition);
+  private void tellOfStream(int partition, Asker asker) {
+    Config config = replicas.configOf(partition);
+    if (config == null || config.stream() == null) {
+      asker.sender.accept(replicas.located(partition));
+    } else {
+      asker.toldVersionByStream.put(config.partition(), config.version());
+      asker.sender.accept(
+          new CallMessage.StreamLocated(config, replicas.addressesOf(config.nodes())));
+    }
+  }
+
+  void onRouteChanged(int number) {
+    Waiting waiting = byNumber.remove(number);
     if (waiting != null) {
-      questions -= waiting.clients().size();
-      Located answer = newsSince(waiting.known());
-      for (Client client : waiting.clients()) {
-        client.reply().accept(new Located(client.partition(), answer.route(), answer.addresses()));
+      questions -= waiting.ofPartitions.size() + waiting.ofStream.size();
+      waiting.ofStream.forEach(asker -> tellOfStream(waiting.known.partitions().first(), asker));
+      Located answer = newsSince(waiting.known);
+      for (Question each : waiting.ofPartitions) {
+        each.asker.sender.accept(new Located(each.partition, answer.route(), answer.addresses()));
       }
     }
   }
@@ -74,7 +124,7 @@ final class Locator {
     if (config == null
         || config.term() == known.term()
         || !known.members().containsAll(config.members())) {
-      return located(known.partition());
+      return replicas.located(known.partition());
     }
     List<Integer> needed = List.of(config.primary().node());
     return new Located(known.partition(), config.route(), replicas.addressesOf(needed));

@@ -64,6 +64,9 @@ public sealed interface MailMessage {
   record Whereabouts(CallMessage.Located located, int node, boolean leads, int detour)
       implements MailMessage {}
 
+  /** Comes before that answer if the partition is in a stream, and so needs the third level. */
+  record StreamWhereabouts(CallMessage.StreamLocated located) implements MailMessage {}
+
   /** Another message on its way along a path, which starts with its sender. */
   record Passed(List<NodeAddress> path, int at, byte[] message) implements MailMessage {
     @Override
@@ -79,5 +82,6 @@ public sealed interface MailMessage {
           .with(2, Probe.class)
           .with(3, Whereabouts.class)
           .with(4, Passed.class)
-          .with(5, Hold.class);
+          .with(5, Hold.class)
+          .with(6, StreamWhereabouts.class);
 }

@@ -4,6 +4,7 @@ import dev.understudy.env.Address;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.NodeAddress;
+import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.Route;
 import dev.understudy.protocol.routes.Directory;
 import dev.understudy.protocol.routes.RouteMessage;
@@ -11,7 +12,7 @@ import dev.understudy.protocol.routes.RoutePage;
 import dev.understudy.protocol.routes.Routes;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.IntConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What a node believes about where every partition is. Like a client's routes, it is a hint. */
@@ -26,7 +27,7 @@ final class PartitionLocations implements Directory.Listener {
 
   private final NodeParts parts;
   private final NodeAddress self;
-  private final IntConsumer onNews;
+  private final Consumer<PartitionRanges> onNews;
   private final Routes routes = new Routes();
   private final RecentNodes heardOf = new RecentNodes();
   private final int degree;
@@ -35,8 +36,9 @@ final class PartitionLocations implements Directory.Listener {
   private Ring ring = new Ring(new int[0], DEGREE);
   private long loadedNanos;
 
-  /** The listener is given each partition of which a newer route has been learnt. */
-  PartitionLocations(NodeParts parts, Address own, int partitions, IntConsumer onNews) {
+  /** The listener is given the partitions of which a newer route has been learnt. */
+  PartitionLocations(
+      NodeParts parts, Address own, int partitions, Consumer<PartitionRanges> onNews) {
     this.parts = parts;
     this.onNews = onNews;
     self = new NodeAddress(parts.log().self().node(), own);
@@ -103,6 +105,13 @@ final class PartitionLocations implements Directory.Listener {
     learn(located, false);
   }
 
+  void learn(CallMessage.StreamLocated located) {
+    if (routes.learn(located)) {
+      located.addresses().forEach(each -> heardOf.add(each.node()));
+      onNews.accept(located.partitions());
+    }
+  }
+
   private boolean learn(CallMessage.Located located, boolean fromManager) {
     boolean isNews = routes.learn(located, fromManager);
     if (isNews) {
@@ -110,7 +119,7 @@ final class PartitionLocations implements Directory.Listener {
       if (routes.wantsReload(located.partition())) {
         directory().wantPage(RoutePage.pageOf(located.partition()));
       }
-      onNews.accept(located.partition());
+      onNews.accept(PartitionRanges.range(located.partition(), 1));
     }
     return isNews;
   }

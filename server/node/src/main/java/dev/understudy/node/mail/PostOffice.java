@@ -7,8 +7,10 @@ import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.replica.Replicas;
 import dev.understudy.node.replica.due.PrimaryTerm;
 import dev.understudy.node.replica.due.SystemWork;
+import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.state.mail.BlockedKeys;
 import dev.understudy.state.mail.Parcel;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** What the primaries of one loop share to send and take messages between keys. */
 public final class PostOffice {
@@ -63,7 +66,7 @@ public final class PostOffice {
     blockedKeys = parts.state().jams();
     switchboard = parts.switchboard();
     self = parts.log().self().node();
-    partitionLocations = new PartitionLocations(parts, own, partitions, this::onNewRoute);
+    partitionLocations = new PartitionLocations(parts, own, partitions, this::onNewRoutes);
     messageRouter = new MessageRouter(parts, partitionLocations, this::onMessage);
     searches = new Searches(env, partitionLocations, messageRouter);
     replicas.addWork(Desk::new);
@@ -71,15 +74,23 @@ public final class PostOffice {
 
   /** This node has been given another route for a partition, or for a stream. */
   public void onRouteChanged(int number) {
-    Config config = replicas.configOf(number);
-    if (config != null) {
-      config.partitions().stream()
-          .forEach(each -> partitionLocations.learn(replicas.located(each)));
+    CallMessage.StreamLocated stream = streamOf(number);
+    if (stream != null) {
+      partitionLocations.learn(stream);
+    } else if (replicas.configOf(number) != null) {
+      partitionLocations.learn(replicas.located(number));
     }
   }
 
-  private void onNewRoute(int partition) {
-    searches.onNewRoute(partition);
+  private CallMessage.@Nullable StreamLocated streamOf(int partition) {
+    Config config = replicas.configOf(partition);
+    return config == null || config.stream() == null
+        ? null
+        : new CallMessage.StreamLocated(config, replicas.addressesOf(config.nodes()));
+  }
+
+  private void onNewRoutes(PartitionRanges partitions) {
+    searches.onNewRoutes(partitions);
     if (!haveRoutesChanged) {
       haveRoutesChanged = true;
       env.atEndOfTurn(this::stopWaitingForTheDeposed);
@@ -152,9 +163,15 @@ public final class PostOffice {
       blockedKeys.hold(hold.target(), hold.keyHashes(), clock.turnNanos() + hold.nanos());
     } else if (message instanceof MailMessage.Probe probe) {
       int partition = probe.partition();
+      CallMessage.StreamLocated stream = streamOf(partition);
+      if (stream != null) {
+        back.send(new MailMessage.StreamWhereabouts(stream));
+      }
       back.send(
           new MailMessage.Whereabouts(
               replicas.located(partition), self, replicas.leads(partition), probe.detour()));
+    } else if (message instanceof MailMessage.StreamWhereabouts answer) {
+      partitionLocations.learn(answer.located());
     } else if (message instanceof MailMessage.Whereabouts answer) {
       onHeard(answer.node());
       searches.onAnswer(answer);

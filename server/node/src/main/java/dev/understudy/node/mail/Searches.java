@@ -3,6 +3,7 @@ package dev.understudy.node.mail;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.Route;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -76,8 +77,8 @@ final class Searches {
     partitionLocations.askManagers(partition);
   }
 
-  void onNewRoute(int partition) {
-    if (byPartition.containsKey(partition)) {
+  void onNewRoutes(PartitionRanges partitions) {
+    for (int partition : partitions.stream().filter(byPartition::containsKey).toArray()) {
       probe(partitionLocations.primaryOf(partition), partition, MessageRouter.SHORTEST);
     }
   }
