@@ -118,9 +118,6 @@ final class BackupCommands {
     public Integer call() throws IOException {
       Duration archiving = archive == null ? null : durationOf(archive);
       try (Partitions partitions = FOREVER.equals(archiving) ? connect(FOREVER) : connect()) {
-        if (archiving != null) {
-          partitions.requireLogReading();
-        }
         BackupWriter backupWriter =
             new BackupWriter(partitions, directory, copiesAtOnce(partitions));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(backupWriter)));

@@ -23,7 +23,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -58,7 +58,6 @@ final class IncidentCommand implements Callable<Integer> {
             - TimeUnit.MINUTES.toMillis(Ranges.require("--minutes", minutes, 1, 10_000_000));
     try (Operations operations = cluster.operations();
         Partitions partitions = new Partitions(cluster, Duration.ZERO)) {
-      partitions.requireLogReading();
       Status status = operations.status();
       List<NodeStatus> fleet = operations.nodes();
       Incident incident = Incident.of(status, fleet, events(operations, sinceMillis));
@@ -66,17 +65,15 @@ final class IncidentCommand implements Callable<Integer> {
       NodeStart start = nodeEvidence.start(fleet);
       LoggedCalls calls =
           new LoggedCalls(partitions.schema, keys, incident.moments(), System.currentTimeMillis());
-      for (int partition : involved(partitions.count)) {
-        Consumer<Entry> recent =
-            entry -> {
-              if (entry.wallMillis() >= sinceMillis) {
-                calls.add(partition, entry);
-              }
-            };
-        if (!nodeEvidence.readLog(partition, recent)) {
-          System.err.println(
-              "No member of partition " + partition + " answers, so its calls are missing.");
-        }
+      ObjIntConsumer<Entry> recent =
+          (entry, partition) -> {
+            if (entry.wallMillis() >= sinceMillis) {
+              calls.add(partition, entry);
+            }
+          };
+      for (int partition : nodeEvidence.readLogs(involved(partitions.count), recent)) {
+        System.err.println(
+            "No member of partition " + partition + " answers, so its calls are missing.");
       }
       Scenario scenario = incident.toScenario(start, partitions.schema, calls);
       System.out.printf(

@@ -68,8 +68,6 @@ final class StandbyCommands {
     private int follow() throws IOException {
       try (Partitions standby = connect();
           Partitions followed = connectTo(source)) {
-        standby.requireLogReading();
-        followed.requireLogReading();
         new StandbyOperations(standby)
             .follow(followed, acceptsLoss, BackupCommands.scratch(), copiesAtOnce(followed));
         System.out.println(

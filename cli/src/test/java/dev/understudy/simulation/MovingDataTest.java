@@ -15,6 +15,7 @@ import dev.understudy.state.machine.Station;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.reach.Primaries;
 import dev.understudy.state.standby.PromotionStakes;
+import dev.understudy.workload.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -48,6 +49,8 @@ class MovingDataTest {
 
   private static final long LAST_SEED_WITHOUT_ERASURES = 20;
 
+  private static final long FIRST_SEED_WITH_STREAMS = 23;
+
   @TempDir private Path directory;
   private TwoRegions regions;
   private Random random;
@@ -57,11 +60,18 @@ class MovingDataTest {
   private @Nullable TokenErasures erasures;
 
   static LongStream seeds() {
-    return LongStream.rangeClosed(Long.getLong("moving.from", 1), Long.getLong("moving.to", 22));
+    return LongStream.rangeClosed(Long.getLong("moving.from", 1), Long.getLong("moving.to", 30));
   }
 
   private void begin(long seed) {
-    regions = new TwoRegions(seed, 1 + (int) (seed % 5), 1 + (int) (seed % 3));
+    Scenario base = TwoRegions.scenario();
+    regions =
+        new TwoRegions(
+            seed,
+            1 + (int) (seed % 5),
+            1 + (int) (seed % 3),
+            TwoRegions.SERVICE,
+            seed >= FIRST_SEED_WITH_STREAMS ? TwoRegions.withStreams(base) : base);
     random = regions.random;
     regions.world.takeRareBranches(random.nextBoolean());
     users = new TokenUsers(regions);

@@ -10,7 +10,6 @@ import dev.understudy.env.Rights;
 import dev.understudy.process.support.Waiting;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.operations.OperatorMessage;
-import dev.understudy.protocol.wire.Levels;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.remote.CallFailedException;
 import dev.understudy.remote.Connection;
@@ -140,13 +139,6 @@ public final class Partitions implements AutoCloseable {
   /** Has the managers remember what code has written the rows that were saved under a schema. */
   void inherit(byte[] savedSchema) {
     operations.ask(new OperatorMessage.Inherit(savedSchema), OperatorMessage.Progress.class);
-  }
-
-  /** Fails if the partitions are in streams, whose logs no reader can follow. */
-  public void requireLogReading() {
-    if (featureLevel >= Levels.THIRD) {
-      operations.ask(new OperatorMessage.CheckLogReading(), OperatorMessage.Progress.class);
-    }
   }
 
   void requireLevel(int level) {

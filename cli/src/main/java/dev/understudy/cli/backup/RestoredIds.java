@@ -24,7 +24,8 @@ final class RestoredIds {
   }
 
   /** What is restored of one partition's ids. */
-  byte[] of(byte[] saved) {
+  byte[] of(byte[] all) {
+    byte[] saved = RequestIds.withoutLandmarks(all);
     if (!areForgotten || saved.length == 0) {
       return saved;
     }

@@ -6,16 +6,21 @@ import dev.understudy.env.Address;
 import dev.understudy.process.NodeStart;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.PartitionRanges;
+import dev.understudy.protocol.Section;
 import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.machine.Position;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.TreeMap;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.Collectors;
 
 /** Asks the nodes for what the managers do not know: their settings, and their logs. */
 public final class NodeEvidence {
@@ -39,11 +44,59 @@ public final class NodeEvidence {
 
   /**
    * Gives the committed entries that the member with the longest memory has, and any later ones.
+   * Returns the partitions of which no member answers.
    */
-  public boolean readLog(int partition, Consumer<Entry> taker) {
-    Map<Address, Position> bases = new HashMap<>();
+  public List<Integer> readLogs(int[] partitions, ObjIntConsumer<Entry> taker) {
+    Map<Integer, List<Integer>> byLog =
+        Arrays.stream(partitions)
+            .boxed()
+            .collect(Collectors.groupingBy(this::logOf, TreeMap::new, Collectors.toList()));
+    List<Integer> unread = new ArrayList<>();
+    byLog.forEach(
+        (number, its) -> {
+          Log log =
+              new Log(number, PartitionRanges.of(its.stream().mapToInt(each -> each).toArray()));
+          if (!read(log, taker)) {
+            unread.addAll(its);
+          }
+        });
+    return unread;
+  }
+
+  /** A partition's own, or a stream's of which those partitions are wanted. */
+  private record Log(int number, PartitionRanges wanted) {
+    boolean isOwn() {
+      return wanted.first() == number;
+    }
+
+    void give(Entry entry, ObjIntConsumer<Entry> taker) {
+      if (isOwn()) {
+        taker.accept(entry, number);
+      }
+      for (Section section : entry.sections()) {
+        LogMessage.entriesOf(section.run()).forEach(own -> taker.accept(own, section.partition()));
+      }
+    }
+  }
+
+  /** It asks beyond any log's end, so that no entries come. */
+  private int logOf(int partition) {
     for (Address member : cluster.route(partition, false).members()) {
-      LogMessage answer = ask(member, partition, Position.EMPTY);
+      if (ask(
+              member,
+              new Log(partition, PartitionRanges.of(partition)),
+              new Position(Long.MAX_VALUE, 0))
+          instanceof LogMessage.InStream in) {
+        return in.stream();
+      }
+    }
+    return partition;
+  }
+
+  private boolean read(Log log, ObjIntConsumer<Entry> taker) {
+    Map<Address, Position> bases = new HashMap<>();
+    for (Address member : cluster.route(log.wanted.first(), false).members()) {
+      LogMessage answer = ask(member, log, Position.EMPTY);
       if (!(answer instanceof LogMessage.NotNow)) {
         bases.put(member, answer instanceof LogMessage.Gone gone ? gone.base() : Position.EMPTY);
       }
@@ -53,21 +106,21 @@ public final class NodeEvidence {
         Comparator.comparingLong(member -> Objects.requireNonNull(bases.get(member)).index()));
     Position at = Position.EMPTY;
     for (Address member : members) {
-      at = readOn(member, partition, at, taker);
+      at = readOn(member, log, at, taker);
     }
     return !members.isEmpty();
   }
 
-  private Position readOn(Address member, int partition, Position from, Consumer<Entry> taker) {
+  private Position readOn(Address member, Log log, Position from, ObjIntConsumer<Entry> taker) {
     Position at = from;
     for (long end = Long.MAX_VALUE; at.index() < end; ) {
-      LogMessage answer = ask(member, partition, at);
-      if (answer instanceof LogMessage.Gone gone) {
+      LogMessage answer = ask(member, log, at);
+      if (answer instanceof LogMessage.Gone gone && gone.base().index() > at.index()) {
         at = gone.base();
       } else if (answer instanceof LogMessage.Found found) {
         end = Math.min(end, found.committedIndex());
         for (Entries run : found.runs()) {
-          LogMessage.entriesOf(run).forEach(taker);
+          LogMessage.entriesOf(run).forEach(entry -> log.give(entry, taker));
           at = new Position(run.lastIndex(), run.term());
         }
       } else {
@@ -77,7 +130,12 @@ public final class NodeEvidence {
     return at;
   }
 
-  private LogMessage ask(Address member, int partition, Position after) {
-    return cluster.askAboutLogs(member, tag -> new LogMessage.Ask(tag, partition, after, false));
+  private LogMessage ask(Address member, Log log, Position after) {
+    return cluster.askAboutLogs(
+        member,
+        tag ->
+            log.isOwn()
+                ? new LogMessage.Ask(tag, log.number, after, false)
+                : new LogMessage.AskStream(tag, log.number, after, log.wanted));
   }
 }

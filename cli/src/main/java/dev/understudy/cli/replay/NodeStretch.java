@@ -5,8 +5,11 @@ import dev.understudy.log.LogSettings;
 import dev.understudy.log.NodeLog;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.log.SharedLog;
+import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.PartitionRanges;
+import dev.understudy.protocol.StoredConfig;
 import dev.understudy.rocks.Migration;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.StoreChoice;
@@ -18,6 +21,7 @@ import dev.understudy.state.memory.MemoryEngine;
 import dev.understudy.state.runs.RunEngine;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -30,7 +34,10 @@ public final class NodeStretch implements ReplayInput {
   private final ScratchCopy copy;
   private final int partition;
   private final BlockingLoop loop;
+
+  // Once it is open, it has one of these.
   private @Nullable PartitionLog log;
+  private @Nullable LoggedSections sections;
 
   public NodeStretch(Path nodeDirectory, int loopNumber, int partition) throws IOException {
     this.partition = partition;
@@ -46,7 +53,7 @@ public final class NodeStretch implements ReplayInput {
 
   @Override
   public LiveState open(Host host) {
-    log = openLog();
+    openLogs();
     boolean onDisk = StoreChoice.isDisk(loop.env.disk().filesAtStart().keySet());
     Engine engine =
         loop.get(() -> onDisk ? new RunEngine(host, new DiskStore(1)) : new MemoryEngine(host));
@@ -54,30 +61,64 @@ public final class NodeStretch implements ReplayInput {
     return loop.get(() -> attach(engine, stored.getOrDefault(partition, Position.EMPTY)));
   }
 
-  private PartitionLog openLog() {
+  private void openLogs() {
     NodeLog logs =
         loop.await(
             then ->
                 SharedLog.open(loop.env, copy.node(), LogSettings.DEFAULTS, Observer.NONE, then));
+    List<Config> streams = loop.get(() -> streamsIn(logs));
+    for (Config stream : streams) {
+      if (stream.partitions().contains(partition)) {
+        sections = sections == null ? new LoggedSections(partition, this::read) : sections;
+        PartitionLog its = loop.get(() -> logs.partition(stream.partition()));
+        sections.add(
+            its, loop.get(its::baseIndex), loop.get(its::lastIndex), loop.get(its::committedIndex));
+      }
+    }
+    if (sections != null) {
+      return;
+    }
     List<Integer> held = loop.get(logs::partitions);
-    if (!held.contains(partition)) {
+    if (!held.contains(partition)
+        || streams.stream().anyMatch(each -> each.partition() == partition)) {
       throw new IllegalArgumentException(
           "this loop has no partition %d, but has %s"
-              .formatted(partition, held.stream().limit(100).toList()));
+              .formatted(
+                  partition,
+                  held.stream().limit(100).map(number -> partitionsOf(number, streams)).toList()));
     }
-    return loop.get(() -> logs.partition(partition));
+    log = loop.get(() -> logs.partition(partition));
+  }
+
+  /** The oldest comes first. */
+  private static List<Config> streamsIn(NodeLog logs) {
+    return logs.partitions().stream()
+        .map(number -> logs.partition(number).note())
+        .filter(StoredConfig::isOfStream)
+        .map(note -> StoredConfig.fromBytes(note).config())
+        .sorted(Comparator.comparingLong(each -> Objects.requireNonNull(each.stream()).born()))
+        .toList();
+  }
+
+  private static PartitionRanges partitionsOf(int number, List<Config> streams) {
+    return streams.stream()
+        .filter(each -> each.partition() == number)
+        .map(Config::partitions)
+        .findFirst()
+        .orElse(PartitionRanges.of(number));
   }
 
   private LiveState attach(Engine engine, Position stored) {
-    if (stored.isIn(log())) {
+    boolean goesOn = sections == null ? stored.isIn(log()) : sections.goOnFrom(stored);
+    if (goesOn && sections == null) {
       // The log leaves out a commit point that a stored state shows.
       log().committed(stored.index());
     }
-    if (log().baseIndex() == 0) {
+    if (sections == null ? log().baseIndex() == 0 : sections.areAll()) {
       engine.erase(partition);
       return engine.attach(partition, Position.EMPTY);
     }
-    if (!stored.isIn(log())) {
+    if (!goesOn) {
       throw new Failure("this node has no state that its log goes on from: use another replica");
     }
     return engine.attach(partition, stored);
@@ -85,17 +126,21 @@ public final class NodeStretch implements ReplayInput {
 
   @Override
   public long lastIndex() {
-    return loop.get(log()::lastIndex);
+    return sections == null ? loop.get(log()::lastIndex) : sections.lastIndex();
   }
 
   @Override
   public long committedIndex() {
-    return loop.get(log()::committedIndex);
+    return sections == null ? loop.get(log()::committedIndex) : sections.committedIndex();
   }
 
   @Override
   public List<Entry> readFrom(long index) {
-    List<Entry> entries = loop.await(then -> log().read(index, READ_BYTES, then));
+    return sections == null ? read(log(), index) : sections.readFrom(index);
+  }
+
+  private List<Entry> read(PartitionLog from, long index) {
+    List<Entry> entries = loop.await(then -> from.read(index, READ_BYTES, then));
     if (entries.isEmpty()) {
       throw new Failure("the log is damaged at index " + index + ": use another replica");
     }

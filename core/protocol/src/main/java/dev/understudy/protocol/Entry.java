@@ -95,16 +95,11 @@ public record Entry(
 
   /** Tells every replica for how long to remember request ids, as a term's first entry does. */
   public static Entry opening(long term, long index, long wallMillis, int idWindowMillis) {
-    return new Entry(
-        term,
-        index,
-        wallMillis,
-        0,
-        new IdRules(idWindowMillis, true),
-        null,
-        null,
-        NO_BYTES,
-        List.of());
+    return opening(term, index, wallMillis, new IdRules(idWindowMillis, true));
+  }
+
+  public static Entry opening(long term, long index, long wallMillis, IdRules rules) {
+    return new Entry(term, index, wallMillis, 0, rules, null, null, NO_BYTES, List.of());
   }
 
   public void encode(Encoder out) {

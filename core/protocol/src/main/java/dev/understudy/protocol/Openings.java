@@ -83,6 +83,14 @@ public record Openings(List<EntryId> doubted, List<EntryId> restarted, long forg
             .anyMatch(opening -> opening.index() <= entry.index() && opening.term() > entry.term());
   }
 
+  /** Whether one may be of a term after the first, and not after the second. */
+  public boolean mayLieBetween(long afterTerm, long throughTerm) {
+    return afterTerm < throughTerm
+        && (forgottenTerm > afterTerm
+            || Stream.concat(doubted.stream(), restarted.stream())
+                .anyMatch(opening -> afterTerm < opening.term() && opening.term() <= throughTerm));
+  }
+
   /** Whether it may have, also in a term that is forgotten. */
   public boolean mayExclude(EntryId entry) {
     return forgottenTerm > entry.term() || exclude(entry);

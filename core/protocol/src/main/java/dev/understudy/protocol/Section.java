@@ -11,6 +11,16 @@ import dev.understudy.protocol.wire.MalformedException;
  * @param termBefore that of the partition's entry before the run, or 0 if there is none
  */
 public record Section(int partition, long termBefore, Entries run) {
+  /** Whether it goes on from that entry of its partition, or may be among those before it. */
+  public boolean fits(long index, long term) {
+    if (run.lastIndex() <= index) {
+      return run.term() <= term;
+    }
+    return run.firstIndex() <= index
+        ? run.term() == term
+        : run.firstIndex() == index + 1 && termBefore == term;
+  }
+
   void encode(Encoder out) {
     out.putVar(partition).putVar(run.term() - termBefore).putBytes(run.bytes());
   }

@@ -3,6 +3,8 @@ package dev.understudy.state;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.PartitionState.Completed;
+import dev.understudy.state.copy.Snapshots;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What a primary asks of one partition's state, whichever log its entries are applied from. */
@@ -49,6 +51,9 @@ public interface PartitionCalls {
    * heap data. It is null if none is due. The primary must have applied its opening.
    */
   @Nullable Entry convert(Entry draft);
+
+  /** As {@link Snapshots#export}, with the partition's own indexes. */
+  void export(long minIndex, Consumer<Snapshots.@Nullable Export> then);
 
   /** Those of a partition whose entries are sections in the log of a stream. */
   interface InStream extends PartitionCalls {

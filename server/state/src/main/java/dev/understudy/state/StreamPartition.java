@@ -88,8 +88,8 @@ record StreamPartition(PartitionHandle stream, int partition) implements Partiti
     state().read(command, answer);
   }
 
-  /** As {@link Snapshots#export}, with the partition's own indexes. */
-  void export(long minIndex, Consumer<Snapshots.@Nullable Export> then) {
+  @Override
+  public void export(long minIndex, Consumer<Snapshots.@Nullable Export> then) {
     if (canRunAfter(minIndex)) {
       state().export(then);
     } else {

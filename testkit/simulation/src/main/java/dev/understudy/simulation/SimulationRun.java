@@ -297,7 +297,7 @@ final class SimulationRun implements Injector.Listener {
           .start();
     }
     if (processObserver.archive != null) {
-      archiver = new BackupOperator(world, cluster, processObserver.archive, scenario.fleet());
+      archiver = new BackupOperator(world, cluster, processObserver.archive, scenario);
       archiver.start();
     }
     if (erases()) {

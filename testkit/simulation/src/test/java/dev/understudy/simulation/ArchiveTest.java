@@ -42,9 +42,13 @@ class ArchiveTest implements LogTail.Listener {
   private @Nullable Environment archiverEnv;
   private final List<LogTail.Break> breaks = new ArrayList<>();
 
+  Story story(Object... keysAndValues) {
+    return new Story(1, keysAndValues);
+  }
+
   @Test
   void anAnswerThatIsStillArrivingIsNotAskedForAgain() {
-    try (Story story = new Story(1)) {
+    try (Story story = story()) {
       story.client.append("x".repeat(900_000));
       members = List.of(story.node(story.primary()).address());
       startArchiver(story).limitNetwork(1);
@@ -59,7 +63,7 @@ class ArchiveTest implements LogTail.Listener {
 
   @Test
   void aFastClockOfItsOwnDoesNotMoveItsEndAhead() {
-    try (Story story = new Story(1)) {
+    try (Story story = story()) {
       members = List.of(story.node(story.primary()).address());
       Machine archiver = startArchiver(story);
       long beganMillis = Objects.requireNonNull(archiverEnv).wallMillis();
@@ -73,7 +77,7 @@ class ArchiveTest implements LogTail.Listener {
 
   @Test
   void itEndsAtARecoveryThatGaveUpWritesWhichItHadNotFetched() {
-    try (Story story = new Story(1)) {
+    try (Story story = story()) {
       story.client.append("archived");
       int source = story.backups().get(0);
       List<Integer> others = List.of(story.primary(), story.backups().get(1));
@@ -101,7 +105,7 @@ class ArchiveTest implements LogTail.Listener {
 
   @Test
   void itEndsWhereARecoveryLetAnOldImageGoOn() {
-    try (Story story = new Story(1, "fleet.replicas", 2)) {
+    try (Story story = story("fleet.replicas", 2)) {
       story.client.append("archived");
       int old = story.backups().get(0);
       int intact = story.primary();
@@ -132,7 +136,7 @@ class ArchiveTest implements LogTail.Listener {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void itGoesOnThroughAWriteOffThatLosesNothing(boolean ofThePrimary) {
-    try (Story story = new Story(1)) {
+    try (Story story = story()) {
       story.client.append("archived");
       int gone = ofThePrimary ? story.primary() : story.backups().get(0);
       members = List.of(story.node(story.primary()).address());
@@ -154,7 +158,7 @@ class ArchiveTest implements LogTail.Listener {
 
   @Test
   void aRecoveryFromBeforeItBeganDoesNotEndItAtALaterReboot() {
-    try (Story story = new Story(1)) {
+    try (Story story = story()) {
       story.client.append("before");
       List<Integer> left = List.of(story.primary(), story.backups().get(1));
       List.of(0, 1, 2).forEach(node -> story.stop(node, Machine::powerLoss));
@@ -179,7 +183,7 @@ class ArchiveTest implements LogTail.Listener {
 
   @Test
   void itFindsANewPrimaryThoughNoManagerAnswersIt() {
-    try (Story story = new Story(1)) {
+    try (Story story = story()) {
       int first = story.primary();
       members =
           Stream.concat(Stream.of(first), story.backups().stream())
@@ -200,7 +204,7 @@ class ArchiveTest implements LogTail.Listener {
   @ParameterizedTest
   @ValueSource(ints = {900, 1100, 2300, 5000})
   void itUsesARouteThatComesLate(int millis) {
-    try (Story story = new Story(1)) {
+    try (Story story = story()) {
       members = List.of(story.node(story.backups().get(0)).address());
       startArchiver(story);
       story.run(ofSeconds(1));
@@ -217,7 +221,7 @@ class ArchiveTest implements LogTail.Listener {
   /** Managers that were restored from images can name one that never serves. */
   @Test
   void itFindsThePrimaryThoughTheRouteKeepsNamingAnother() {
-    try (Story story = new Story(1)) {
+    try (Story story = story()) {
       members =
           Stream.concat(story.backups().stream(), Stream.of(story.primary()))
               .map(node -> story.node(node).address())
@@ -232,7 +236,7 @@ class ArchiveTest implements LogTail.Listener {
 
   @Test
   void itGoesBackToItsLastPrimaryThoughTheRouteNoLongerListsIt() {
-    try (Story story = new Story(1)) {
+    try (Story story = story()) {
       members = List.of(story.node(story.primary()).address());
       Machine archiver = startArchiver(story);
       story.run(ofSeconds(2));
@@ -250,7 +254,7 @@ class ArchiveTest implements LogTail.Listener {
 
   @Test
   void itFindsAPrimaryThatNoRouteLists() {
-    try (Story story = new Story(1)) {
+    try (Story story = story()) {
       members = story.backups().stream().map(node -> story.node(node).address()).toList();
       startArchiver(story);
       story.client.append("since");
@@ -264,7 +268,7 @@ class ArchiveTest implements LogTail.Listener {
   /** One read covers a few megabytes of the log, which other partitions have filled here. */
   @Test
   void anAnswerIsFilledFromSeveralReads() {
-    try (Story story = new Story(1, "fleet.partitions", 2)) {
+    try (Story story = story("fleet.partitions", 2)) {
       String quiet = userIn(0);
       story.client.send("append", quiet, "first").await();
       for (int large = 0; large < 6; large++) {
@@ -288,7 +292,7 @@ class ArchiveTest implements LogTail.Listener {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aPrimaryKeepsItsLogForAPausedReaderUpToItsLimit(boolean overTheLimit) {
-    try (Story story = Story.withSmallLog(1, "memory", "16KB", "settings.log_bytes", "1MB")) {
+    try (Story story = story(Story.smallLog("memory", "16KB", "settings.log_bytes", "1MB"))) {
       members = List.of(story.node(story.primary()).address());
       Machine archiver = startArchiver(story);
       story.await(() -> caughtUp);
@@ -306,7 +310,7 @@ class ArchiveTest implements LogTail.Listener {
 
   @Test
   void itKeepsThatLogThroughARestart() {
-    try (Story story = Story.withSmallLog(1, "memory", "16KB", "settings.log_bytes", "1MB")) {
+    try (Story story = story(Story.smallLog("memory", "16KB", "settings.log_bytes", "1MB"))) {
       int holder = story.primary();
       members = List.of(story.node(holder).address());
       Machine archiver = startArchiver(story);
@@ -334,8 +338,7 @@ class ArchiveTest implements LogTail.Listener {
   @Test
   void idlePartitionsCostOnePollForEachNode() {
     try (Story story =
-        new Story(
-            1, "fleet.partitions", 300, "fleet.replicas", 1, "fleet.racks", 1, "fleet.nodes", 1)) {
+        story("fleet.partitions", 300, "fleet.replicas", 1, "fleet.racks", 1, "fleet.nodes", 1)) {
       members = List.of(story.node(0).address());
       Environment env = story.world.add("archiver").start();
       archiverEnv = env;
@@ -356,7 +359,7 @@ class ArchiveTest implements LogTail.Listener {
   /** Such a log begins after the commit point that it knows. */
   @Test
   void aReplicaWhoseLogWasResetForACopyCanBeAskedAtItsBase() {
-    try (Story story = Story.withSmallLog(1, "memory", "4KB")) {
+    try (Story story = story(Story.smallLog("memory", "4KB"))) {
       for (int write = 0; write < 300; write++) {
         story.client.append("x".repeat(200));
       }
@@ -374,10 +377,14 @@ class ArchiveTest implements LogTail.Listener {
     }
   }
 
-  private static void keepAsking(LogLinks links, Address node, Position after) {
+  LogMessage askAfter(long tag, Position after) {
+    return new LogMessage.Ask(tag, 0, after, false);
+  }
+
+  private void keepAsking(LogLinks links, Address node, Position after) {
     links.ask(
         node,
-        tag -> new LogMessage.Ask(tag, 0, after, false),
+        tag -> askAfter(tag, after),
         1_000_000_000,
         answer ->
             keepAsking(links, node, answer instanceof LogMessage.Gone gone ? gone.base() : after));

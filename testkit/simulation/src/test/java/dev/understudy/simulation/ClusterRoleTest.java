@@ -25,7 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two clusters never serve one key, whatever their partitions forget. */
-class ClusterRoleTest {
+class ClusterRoleTest extends RegionsStories {
   private static final TypedMethod NOTE = TwoRegions.SERVICE.contract().method("note");
 
   /** Returns how many writes the key has had, or 0 if this one has failed. */
@@ -43,8 +43,8 @@ class ClusterRoleTest {
     return counts.get(0);
   }
 
-  private static TwoRegions following(int factor) {
-    TwoRegions regions = new TwoRegions(1, 1, factor);
+  private TwoRegions following(int factor) {
+    TwoRegions regions = regions(1, 1, factor);
     assertEquals(1, write(regions, regions.source));
     regions.finish(regions.enlist(false));
     return regions;
@@ -83,7 +83,7 @@ class ClusterRoleTest {
 
   @Test
   void soDoesOneWhoseManagersAreImagesFromBeforeItsStandby() {
-    try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+    try (TwoRegions regions = regions(1, 1, 1)) {
       assertEquals(1, write(regions, regions.source));
       List<Host> managers = regions.source.cluster.managers;
       List<Drive.Snapshot> images =
@@ -204,7 +204,7 @@ class ClusterRoleTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4})
   void ofTwoSwitchesAtOnceOneGetsAllPartitions(long seed) {
-    try (TwoRegions regions = new TwoRegions(seed, 6, 1)) {
+    try (TwoRegions regions = regionsApart(seed, 6, TwoRegions.scenario())) {
       List<TwoRegions.Region> rivals = List.of(regions.standby, regions.addRegion(6));
       rivals.forEach(rival -> regions.finish(TwoRegions.enlist(rival, regions.source, false)));
       List<String> outcomes = new ArrayList<>();
@@ -233,7 +233,7 @@ class ClusterRoleTest {
 
   @Test
   void aClusterThatNeverHadAStandbyYieldsToNone() {
-    try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+    try (TwoRegions regions = regions(1, 1, 1)) {
       int primary =
           regions
               .source

@@ -24,7 +24,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** Of {@code restore --give-up} and a promotion at the same time, exactly one goes ahead. */
-class DischargeTest {
+class DischargeTest extends RegionsStories {
   private static Command discharge(TwoRegions regions) {
     return (env, done, failed) ->
         discharge(regions, regions.standby.canvass(env)).start(env, done, failed);
@@ -56,8 +56,8 @@ class DischargeTest {
   }
 
   /** Returns whether the promotion has won. With a negative lead, it starts second. */
-  private static boolean race(Function<TwoRegions, Command> promotion, int leadMillis) {
-    try (TwoRegions regions = new TwoRegions(1, 2, 1)) {
+  private boolean race(Function<TwoRegions, Command> promotion, int leadMillis) {
+    try (TwoRegions regions = regions(1, 2, 1)) {
       regions.finish(regions.enlist(false));
       List<String> promoted = startAfter(regions, -leadMillis, promotion.apply(regions));
       List<String> discharged = startAfter(regions, leadMillis, discharge(regions));
@@ -83,7 +83,7 @@ class DischargeTest {
     return outcome;
   }
 
-  private static void assertEachWinsSome(
+  private void assertEachWinsSome(
       Function<TwoRegions, Command> promotion, int fromMillis, int toMillis) {
     Set<Boolean> outcomes = new TreeSet<>();
     for (int lead = fromMillis; lead <= toMillis; lead += 60) {
@@ -104,7 +104,7 @@ class DischargeTest {
 
   @Test
   void oneThatIsHeldUpAfterItsChecksLosesToASwitchInBetween() {
-    try (TwoRegions regions = new TwoRegions(1, 2, 1)) {
+    try (TwoRegions regions = regions(1, 2, 1)) {
       regions.finish(regions.enlist(false));
       List<Runnable> held = new ArrayList<>();
       Command slow =
@@ -146,7 +146,7 @@ class DischargeTest {
 
   @Test
   void aStandbyIsNotEnlistedAgainWhileItIsBeingEmptied() {
-    try (TwoRegions regions = new TwoRegions(1, 2, 1)) {
+    try (TwoRegions regions = regions(1, 2, 1)) {
       regions.finish(regions.enlist(false));
       regions.finish(discharge(regions));
 

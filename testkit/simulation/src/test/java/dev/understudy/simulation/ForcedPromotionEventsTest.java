@@ -15,7 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class ForcedPromotionEventsTest {
+class ForcedPromotionEventsTest extends RegionsStories {
   private static final TypedMethod ADD = TwoRegions.SERVICE.contract().method("add");
 
   /** Reads one event after each write, and stays some events behind what has been pushed to it. */
@@ -69,7 +69,7 @@ class ForcedPromotionEventsTest {
 
   @Test
   void aClientThatHasMovedGetsNoEventThatTheSwitchLost() {
-    try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+    try (TwoRegions regions = regions(1, 1, 1)) {
       regions.finish(regions.enlist(false));
       // It belongs to neither region, so it reaches both during the cut.
       Client client =

@@ -7,16 +7,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.PartitionRanges;
-import dev.understudy.protocol.RoleChange;
 import dev.understudy.protocol.operations.OperatorMessage.AskPartition;
-import dev.understudy.protocol.operations.OperatorMessage.ChangeRole;
-import dev.understudy.protocol.operations.OperatorMessage.CheckLogReading;
 import dev.understudy.protocol.operations.OperatorMessage.Drain;
 import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
 import dev.understudy.protocol.operations.OperatorMessage.PartitionStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Recover;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
-import dev.understudy.protocol.operations.OperatorMessage.Refused;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -94,18 +90,6 @@ class OperatedStreamsTest {
       assertEquals(before, story.config().partitions());
       story.stop(story.primary(), Machine::powerLoss);
       assertEquals(2L, story.client.append("after"));
-    }
-  }
-
-  @Test
-  void readersOfLogsAreRefused() {
-    try (Story story = story(3)) {
-      StoryOperator operator = new StoryOperator(story);
-      RoleChange admit =
-          new RoleChange(RoleChange.Kind.ADMIT, "0000000000000001@other:1", List.of());
-
-      assertTrue(operator.ask(new CheckLogReading(), Refused.class).reason().contains("streams"));
-      assertTrue(operator.ask(new ChangeRole(admit), Refused.class).reason().contains("streams"));
     }
   }
 }

@@ -53,14 +53,14 @@ import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 
 /** A standby holds what it says, and a switch to it ends. */
-class StandbyClaimsTest {
+class StandbyClaimsTest extends RegionsStories {
   private static final Scenario SLOW_DISKS =
       Scenario.parse("[fleet]\nnodes = 3\ndisk_sync = '10ms'");
 
   @Test
   void refusedCallsOfAHeapServiceDoNotHoldUpASwitch() {
     BoundService heap = Services.bind(PartitionInbox.class);
-    try (TwoRegions regions = new TwoRegions(1, 1, 1, heap, SLOW_DISKS)) {
+    try (TwoRegions regions = regions(1, 1, 1, heap, SLOW_DISKS)) {
       regions.finish(regions.enlist(false));
       List<Client> clients =
           Stream.generate(() -> regions.clientOf(regions.source)).limit(100).toList();
@@ -82,7 +82,7 @@ class StandbyClaimsTest {
 
   @Test
   void theTimeOfASecondStandbyStandsStillFromTheSwitchToTheFirst() {
-    try (TwoRegions regions = new TwoRegions(1, 2, 1)) {
+    try (TwoRegions regions = regions(1, 2, 1)) {
       TwoRegions.Region first = regions.addRegion(2);
       regions.finish(TwoRegions.enlist(first, regions.source, false));
       regions.finish(regions.enlist(false));
@@ -93,7 +93,7 @@ class StandbyClaimsTest {
 
   @Test
   void soDoesThatOfOneWhichNeedsAFullCopy() {
-    try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+    try (TwoRegions regions = regions(1, 1, 1)) {
       TwoRegions.Region first = regions.addRegion(1);
       regions.finish(TwoRegions.enlist(first, regions.source, false));
       regions.finish(regions.enlist(false));
@@ -150,7 +150,7 @@ class StandbyClaimsTest {
   @Test
   void aSwitchIsRefusedIfTheStandbyCannotLoadTheState() {
     BoundService sound = Services.bind(Register.class);
-    try (TwoRegions regions = new TwoRegions(1, 1, 1, sound, TwoRegions.scenario())) {
+    try (TwoRegions regions = regions(1, 1, 1, sound, TwoRegions.scenario())) {
       List<Outcome> outcomes = new ArrayList<>();
       byte[] call = sound.contract().method("add").encode("ann");
       regions.clientOf(regions.source).write("ann", call, (outcome, body) -> outcomes.add(outcome));
@@ -166,7 +166,7 @@ class StandbyClaimsTest {
 
   @Test
   void aSwitchItselfChecksThatTheStandbyCanRunWhatItHasTaken() {
-    try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+    try (TwoRegions regions = regions(1, 1, 1)) {
       TwoRegions.Region unfit = regions.addRegion(1, Services.bind(PartitionInbox.class));
       regions.finish(TwoRegions.enlist(unfit, regions.source, false));
       assertTrue(regions.attempt(TwoRegions.switchOver(regions.source, unfit)).contains("service"));
@@ -176,7 +176,7 @@ class StandbyClaimsTest {
 
   @Test
   void aSwitchKeepsTheWritesOfAPartitionThatARivalHasReopened() {
-    try (TwoRegions regions = new TwoRegions(1, 2, 1)) {
+    try (TwoRegions regions = regions(1, 2, 1)) {
       regions.finish(regions.enlist(false));
       Client client = regions.clientOf(regions.source);
       List<String> outcome = regions.start(regions.switchOver());
@@ -209,7 +209,7 @@ class StandbyClaimsTest {
 
   @Test
   void aJobLearnsThatItsClusterHasHandedOver() {
-    try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+    try (TwoRegions regions = regions(1, 1, 1)) {
       regions.finish(regions.enlist(false));
       regions.finish(regions.switchOver());
       byte[] call = TwoRegions.SERVICE.contract().method("note").encode(0, "list", 1L);
@@ -222,7 +222,7 @@ class StandbyClaimsTest {
 
   @Test
   void aPartitionThatFollowsNothingHasNoWholeCopy() {
-    try (TwoRegions regions = new TwoRegions(1, 2, 1)) {
+    try (TwoRegions regions = regions(1, 2, 1)) {
       Station emptied = regions.stations(regions.standby).get(0);
       regions.finish(regions.enlist(false));
       assertEquals(
@@ -234,7 +234,7 @@ class StandbyClaimsTest {
 
   @Test
   void aHalfRestoredSourceGivesNoUsableCopy() {
-    try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+    try (TwoRegions regions = regions(1, 1, 1)) {
       regions.finish(regions.enlist(false));
       restore(regions, RestoreStep.bare(7, 0, false));
       assertEquals(List.of(0), regions.stakes().unusable());
@@ -261,7 +261,7 @@ class StandbyClaimsTest {
   @Test
   void aRefillSurvivesTheLossOfTheSourceAndOfThePrimary() {
     try (TwoRegions regions =
-        new TwoRegions(
+        regions(
             1, 1, 1, TwoRegions.SERVICE, TwoRegions.scenario().with("fleet.disk_sync", "30ms"))) {
       regions.finish(regions.enlist(false));
       TokenUsers users = new TokenUsers(regions);
@@ -290,7 +290,7 @@ class StandbyClaimsTest {
 
   @Test
   void aFastClockMovesNeitherTheTimeOfACopyNorTheLag() {
-    try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+    try (TwoRegions regions = regions(1, 1, 1)) {
       TokenUsers users = new TokenUsers(regions);
       regions.standby.primaryOf(0).loops.get(0).clock().jump(ofSeconds(45));
       regions.run(ofSeconds(15));
@@ -316,7 +316,7 @@ class StandbyClaimsTest {
   @Test
   void aSwitchToAnotherTimeIsRefusedUntilTheClocksAreMended() {
     for (int days : List.of(-2, 2)) {
-      try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+      try (TwoRegions regions = regions(1, 1, 1)) {
         setClocks(regions, regions.standby, Duration.ofDays(days));
         regions.finish(regions.enlist(false));
         String outcome = regions.attempt(regions.switchOver());
@@ -331,7 +331,7 @@ class StandbyClaimsTest {
 
   @Test
   void aClockThatWasMendedHidesNoLag() {
-    try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+    try (TwoRegions regions = regions(1, 1, 1)) {
       setClocks(regions, regions.standby, Duration.ofHours(1));
       regions.finish(regions.enlist(false));
       setClocks(regions, regions.standby, Duration.ofHours(-1));
@@ -345,7 +345,7 @@ class StandbyClaimsTest {
   @Test
   void aPartitionThatIsPromotedLaterGetsTheMessagesThatItsCopyLacks() {
     Scenario scenario = TwoRegions.scenario().with("fleet.disk_sync", "30ms");
-    try (TwoRegions regions = new TwoRegions(1, 2, 1, TwoRegions.SERVICE, scenario)) {
+    try (TwoRegions regions = regionsApart(1, 2, scenario)) {
       regions.finish(regions.enlist(false));
       int target = keyIn(0);
       int sender = keyIn(1);
@@ -373,7 +373,7 @@ class StandbyClaimsTest {
 
   @Test
   void aMemberThatItCannotReachDoesNotKeepItFromAFullCopy() {
-    try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+    try (TwoRegions regions = regions(1, 1, 1)) {
       regions.finish(regions.enlist(false));
       int backup =
           regions
@@ -402,7 +402,7 @@ class StandbyClaimsTest {
   @Test
   void aSendersFullCopyCostsNoMessageThatTheStandbyHad() {
     Scenario scenario = TwoRegions.scenario().with("fleet.disk_sync", "30ms");
-    try (TwoRegions regions = new TwoRegions(1, 2, 1, TwoRegions.SERVICE, scenario)) {
+    try (TwoRegions regions = regionsApart(1, 2, scenario)) {
       regions.finish(regions.enlist(false));
       int target = keyIn(0);
       int sender = keyIn(1);
@@ -430,7 +430,7 @@ class StandbyClaimsTest {
 
   @Test
   void aPlannedSwitchThatEndsAForcedOneSendsTheKeptMessagesAgain() {
-    try (TwoRegions regions = new TwoRegions(1, 2, 1)) {
+    try (TwoRegions regions = regions(1, 2, 1)) {
       regions.finish(regions.enlist(false));
       SystemCommand force = new Promote(regions.standby.address, 0);
       Runnable heal = regions.cutRegions();
@@ -450,7 +450,7 @@ class StandbyClaimsTest {
 
   @Test
   void aCursorFromTheSourceLeavesNoGapInAStandbyThatIsBehindAndOpensAtOnce() {
-    try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+    try (TwoRegions regions = regions(1, 1, 1)) {
       setClocks(regions, regions.standby, Duration.ofMinutes(-1));
       regions.finish(regions.enlist(false));
       Client old = regions.clientOf(regions.source);
@@ -494,7 +494,7 @@ class StandbyClaimsTest {
   @Test
   void aStandbyIsKnownInStepOnlyWithinASecondOfItsSource() {
     for (int seconds : List.of(-3, 0, 3)) {
-      try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+      try (TwoRegions regions = regions(1, 1, 1)) {
         setClocks(regions, regions.standby, ofSeconds(seconds));
         regions.finish(regions.enlist(false));
         regions.cutRegions();
@@ -507,7 +507,7 @@ class StandbyClaimsTest {
 
   @Test
   void itIsNotOnceItsOwnTimeHasSteppedWithoutTheSource() {
-    try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+    try (TwoRegions regions = regions(1, 1, 1)) {
       regions.finish(regions.enlist(false));
       regions.cutRegions();
       setClocks(regions, regions.standby, Duration.ofMinutes(1));
@@ -519,7 +519,7 @@ class StandbyClaimsTest {
 
   @Test
   void norAfterARestartWithoutTheSourceAndItsTimersThenWaitForTheOperator() {
-    try (TwoRegions regions = new TwoRegions(1, 2, 1)) {
+    try (TwoRegions regions = regions(1, 2, 1)) {
       setClocks(regions, regions.standby, Duration.ofMinutes(1));
       regions.finish(regions.enlist(false));
       int key = keyIn(0);
@@ -562,7 +562,7 @@ class StandbyClaimsTest {
   @Test
   void statusWarnsOfAnySkewThatWouldBarAPlannedSwitch() {
     for (int seconds : List.of(-3, 0, 3)) {
-      try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+      try (TwoRegions regions = regions(1, 1, 1)) {
         setClocks(regions, regions.standby, ofSeconds(seconds));
         regions.finish(regions.enlist(false));
         regions.run(ofSeconds(3));
@@ -617,7 +617,7 @@ class StandbyClaimsTest {
   @Test
   void aLargeFanOutCostsNoMessageThatWasKept() {
     try (TwoRegions regions =
-        new TwoRegions(1, 1, 1, TwoRegions.SERVICE, Scenario.parse("[fleet]\nnodes = 3"))) {
+        regions(1, 1, 1, TwoRegions.SERVICE, Scenario.parse("[fleet]\nnodes = 3"))) {
       regions.finish(regions.enlist(false));
       Client client = regions.clientOf(regions.source);
       byte[] call =

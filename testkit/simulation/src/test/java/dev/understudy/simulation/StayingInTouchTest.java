@@ -28,7 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever reads a cluster's logs stays in touch with it, or says that it has not. */
-class StayingInTouchTest {
+class StayingInTouchTest extends RegionsStories {
   /** From now on, commands know only the source's first manager. Returns the whole address. */
   private static String forgetOtherManagers(TwoRegions.Region source) {
     String whole = source.address;
@@ -52,7 +52,7 @@ class StayingInTouchTest {
 
   @Test
   void aStandbyOutlivesTheManagersThatItWasGivenAlsoThroughARestart() {
-    try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+    try (TwoRegions regions = regions(1, 1, 1)) {
       forgetOtherManagers(regions.source);
       regions.finish(regions.enlist(false));
       loseFirstManagerAndPrimary(regions);
@@ -70,7 +70,7 @@ class StayingInTouchTest {
 
   @Test
   void soDoesACommandThatRunsForLong() {
-    try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+    try (TwoRegions regions = regions(1, 1, 1)) {
       forgetOtherManagers(regions.source);
       Environment env = regions.source.add("archiver").start();
       Primaries primaries =
@@ -89,7 +89,7 @@ class StayingInTouchTest {
 
   @Test
   void enlistingAgainEndsOnlyOnceTheStandbyHasTheLatestWrites() {
-    try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+    try (TwoRegions regions = regions(1, 1, 1)) {
       String whole = forgetOtherManagers(regions.source);
       regions.finish(regions.enlist(false));
       Runnable heal =
@@ -109,7 +109,7 @@ class StayingInTouchTest {
 
   @Test
   void enlistingAgainFailsIfTheSourceHasLostWrites() {
-    try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+    try (TwoRegions regions = regions(1, 1, 1)) {
       regions.finish(regions.enlist(false));
       new TokenUsers(regions).stop();
       regions.run(ofSeconds(5));
@@ -120,7 +120,7 @@ class StayingInTouchTest {
 
   @Test
   void aReaderThatHasPassedTheSealHearsOfTheSuccessorBeforeAnyTime() {
-    try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+    try (TwoRegions regions = regions(1, 1, 1)) {
       regions.finish(regions.enlist(false));
       regions.finish(regions.switchOver());
       Position end = regions.stations(regions.source).get(0).position();
@@ -160,7 +160,7 @@ class StayingInTouchTest {
 
   @Test
   void aNewStandbyDoesNotLetADismissedOneStopTheSource() {
-    try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+    try (TwoRegions regions = regions(1, 1, 1)) {
       regions.finish(regions.enlist(false));
       regions.source.ask(
           new OperatorMessage.ChangeRole(new RoleChange(RoleChange.Kind.GUARD)),
@@ -181,7 +181,7 @@ class StayingInTouchTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aDismissedStandbyNeitherFollowsNorStopsItsSource(boolean getsAnother) {
-    try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+    try (TwoRegions regions = regions(1, 1, 1)) {
       regions.finish(regions.enlist(false));
       regions.source.ask(
           new OperatorMessage.ChangeRole(new RoleChange(RoleChange.Kind.GUARD)),

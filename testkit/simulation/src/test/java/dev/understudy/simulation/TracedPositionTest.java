@@ -24,17 +24,30 @@ class TracedPositionTest {
   @ParameterizedTest
   @CsvSource({"true, true", "false, true", "true, false", "false, false"})
   void anEntryBeforeTheLogIsHeldUnlessEverythingWentBackToImages(boolean cold, boolean restored) {
-    assertEquals(!restored, isHeldAfter(cold, restored, 0));
+    assertEquals(!restored, isHeldAfter(cold, restored, 0, 0));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, true, 0",
+    "false, true, 0",
+    "true, false, 0",
+    "false, false, 0",
+    "true, true, 40",
+    "true, false, 20"
+  })
+  void theSameHoldsInAStream(boolean cold, boolean restored, int restarts) {
+    assertEquals(!restored, isHeldAfter(cold, restored, restarts, 1));
   }
 
   @ParameterizedTest
   @CsvSource({"true, true, 40", "false, true, 12", "true, false, 20"})
   void laterRestartsHideNoLoss(boolean cold, boolean restored, int restarts) {
-    assertEquals(!restored, isHeldAfter(cold, restored, restarts));
+    assertEquals(!restored, isHeldAfter(cold, restored, restarts, 0));
   }
 
-  private static boolean isHeldAfter(boolean cold, boolean restored, int restarts) {
-    try (Story story = Story.withSmallLog(1, "disk", "4KB")) {
+  private static boolean isHeldAfter(boolean cold, boolean restored, int restarts, int streams) {
+    try (Story story = Story.withSmallLog(1, "disk", "4KB", "settings.streams", streams)) {
       List<Host> hosts =
           Stream.concat(story.cluster.managers.stream(), story.cluster.nodes.stream()).toList();
       story.client.append("before");

@@ -26,6 +26,7 @@ import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
 import dev.understudy.simulation.audit.ProcessEndAudit;
 import dev.understudy.simulation.audit.ProcessObserver;
+import dev.understudy.simulation.check.Configurations;
 import dev.understudy.simulation.faults.DiskHarms;
 import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.Station;
@@ -38,9 +39,11 @@ import dev.understudy.state.standby.Switchover;
 import dev.understudy.workload.scenario.Scenario;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -79,10 +82,11 @@ final class TwoRegions implements Monitor, AutoCloseable {
     Region(int zone, int partitions, BoundService service) {
       this.zone = zone;
       this.partitions = partitions;
-      Scenario scenario =
+      Scenario drawn =
           base.with("fleet.partitions", partitions)
               .with("fleet.nodes", 3 + random.nextInt(2))
               .with("settings.store", random.nextBoolean() ? "memory" : "disk");
+      Scenario scenario = base.settings().count("streams", 0) == 0 ? drawn : drawStreams(drawn);
       processObserver = new ProcessObserver(world, scenario, service, false, null, null);
       cluster = new EmulatedCluster(world, scenario, processObserver, "standby-".repeat(zone));
       harms = new DiskHarms(world, cluster, processObserver.checkers, scenario.settings());
@@ -90,6 +94,18 @@ final class TwoRegions implements Monitor, AutoCloseable {
           .forEach(host -> settle(host.loops.get(0)));
       all.add(this);
       cluster.start();
+    }
+
+    /** A count above 1 stays. In one world of three, one of the first two regions has none. */
+    private Scenario drawStreams(Scenario drawn) {
+      if (base.settings().count("streams", 0) > 1) {
+        return drawn.with("settings.store", "disk");
+      }
+      return world.seed() % 3 == 0 && zone == world.seed() / 3 % 2
+          ? drawn.with("settings.streams", 0)
+          : drawn
+              .with("settings.streams", 1 + random.nextInt(Math.min(partitions, 3)))
+              .with("settings.store", "disk");
     }
 
     Machine add(String name) {
@@ -179,7 +195,12 @@ final class TwoRegions implements Monitor, AutoCloseable {
     }
 
     void recover(List<Integer> emptied) {
+      Configurations configs = processObserver.checkers.configurations();
+      Set<Integer> logs = new HashSet<>();
       for (int partition : emptied) {
+        if (!logs.add(Objects.requireNonNull(configs.of(partition)).partition())) {
+          continue;
+        }
         OperatorMessage.Recovery offer =
             ask(new OperatorMessage.Recover(partition, 0), OperatorMessage.Recovery.class);
         processObserver.checkers.expectRecoveries();
@@ -273,6 +294,11 @@ final class TwoRegions implements Monitor, AutoCloseable {
   static Scenario scenario() {
     return Scenario.parse(
         "[fleet]\nnodes = 3\n[settings]\nsegment_bytes = '32KB'\ncheckpoint_bytes = '128KB'\nlog_bytes = '512KB'");
+  }
+
+  /** Has each region draw a count of streams. */
+  static Scenario withStreams(Scenario base) {
+    return base.with("settings.streams", 1);
   }
 
   Command enlist(boolean acceptsLoss) {

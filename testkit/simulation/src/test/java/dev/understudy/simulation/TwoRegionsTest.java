@@ -17,14 +17,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Two clusters under faults. {@code -Dstandby.from=M -Dstandby.seeds=N} searches further. */
-class TwoRegionsTest {
+class TwoRegionsTest extends RegionsStories {
   static LongStream seeds() {
     return LongStream.rangeClosed(
         Long.getLong("standby.from", 1), Long.getLong("standby.seeds", 24));
   }
 
-  private static TwoRegions drawn(long seed) {
-    TwoRegions regions = new TwoRegions(seed, 1 + (int) (seed % 4), 1 + (int) (seed % 3));
+  private TwoRegions drawn(long seed) {
+    TwoRegions regions = regions(seed, 1 + (int) (seed % 4), 1 + (int) (seed % 3));
     regions.world.takeRareBranches(regions.random.nextBoolean());
     return regions;
   }
@@ -60,7 +60,7 @@ class TwoRegionsTest {
   @Test
   void norDoesOneWhoseLastWritesAreHeldUp() {
     for (int millis = 0; millis <= 120; millis += 10) {
-      try (TwoRegions regions = new TwoRegions(millis, 1, 1)) {
+      try (TwoRegions regions = regions(millis, 1, 1)) {
         TokenUsers users = new TokenUsers(regions);
         regions.finish(regions.enlist(false));
         regions.run(ofSeconds(1));
@@ -160,7 +160,7 @@ class TwoRegionsTest {
 
   @Test
   void theLagGrowsWhileANodeOfTheStandbyIsSilent() {
-    try (TwoRegions regions = new TwoRegions(1, 4, 2)) {
+    try (TwoRegions regions = regions(1, 4, 2)) {
       regions.finish(regions.enlist(false));
       regions.run(ofSeconds(5));
       List<Machine> silent = regions.standby.cluster.nodes.get(0).loops;
@@ -173,7 +173,7 @@ class TwoRegionsTest {
 
   @Test
   void aCutThatOutlastsTheLogCostsACopyAndShowsAsLag() {
-    try (TwoRegions regions = new TwoRegions(1, 3, 2)) {
+    try (TwoRegions regions = regions(1, 3, 2)) {
       regions.finish(regions.enlist(false));
       TokenUsers users = new TokenUsers(regions);
       regions.run(ofSeconds(5));
@@ -194,7 +194,7 @@ class TwoRegionsTest {
 
   @Test
   void aForcedOneSendsAgainWhatWasSettledThoughItsDeliveryIsLost() {
-    try (TwoRegions regions = new TwoRegions(1, 4, 2)) {
+    try (TwoRegions regions = regions(1, 4, 2)) {
       regions.finish(regions.enlist(false));
       TokenUsers users = new TokenUsers(regions);
       regions.run(ofSeconds(3));
@@ -215,7 +215,7 @@ class TwoRegionsTest {
 
   @Test
   void theSourceServesAgainIfTheStandbyFailsBeforeItHasEverything() {
-    try (TwoRegions regions = new TwoRegions(1, 2, 1)) {
+    try (TwoRegions regions = regions(1, 2, 1)) {
       TokenUsers users = new TokenUsers(regions);
       regions.finish(regions.enlist(false));
       List<String> outcome = regions.start(regions.switchOver());
@@ -239,7 +239,7 @@ class TwoRegionsTest {
 
   @Test
   void itKeepsWritesThatARecoveredSourceHasLostUntilThatIsAccepted() {
-    try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+    try (TwoRegions regions = regions(1, 1, 1)) {
       TokenUsers users = new TokenUsers(regions);
       users.stop();
       regions.finish(regions.enlist(false));

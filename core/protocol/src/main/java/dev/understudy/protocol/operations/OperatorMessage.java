@@ -119,9 +119,6 @@ public sealed interface OperatorMessage {
 
   record RoleChanged(Role role) implements Reply {}
 
-  /** Refused unless partitions' logs can be read, else {@link Progress}. It needs level 3. */
-  record CheckLogReading() implements Request {}
-
   /** Asks whether a node with that schema would be admitted. */
   record CheckService(byte[] schema) implements Request {}
 
@@ -321,7 +318,6 @@ public sealed interface OperatorMessage {
           .with(26, Inherit.class)
           .with(27, CheckService.class)
           .with(28, ServiceChecked.class)
-          .with(29, CheckLogReading.class)
           .with(60, ChangeRole.class)
           .with(61, RoleChanged.class)
           .with(70, AcceptClocks.class)

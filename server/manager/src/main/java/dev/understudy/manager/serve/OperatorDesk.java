@@ -29,10 +29,6 @@ import java.util.function.Predicate;
  * out, so it survives a change of leader and the operator's going away.
  */
 public final class OperatorDesk {
-  private static final Refused NO_LOG_READING =
-      new Refused(
-          "this cluster was created with the setting streams, so archives, standbys and `incident` do not work with it");
-
   private final ClusterState state;
   private final Agenda agenda;
   private final Fleet fleet;
@@ -126,8 +122,6 @@ public final class OperatorDesk {
       inherit(inherit.savedSchema(), reply);
     } else if (request instanceof OperatorMessage.ChangeRole order && exists(0, reply)) {
       changeRole(order.change(), reply);
-    } else if (request instanceof OperatorMessage.CheckLogReading && exists(0, reply)) {
-      reply.accept(state.plan().streams() > 0 ? NO_LOG_READING : new Progress(true, 0, ""));
     } else if (request instanceof OperatorMessage.CheckService check) {
       String objection = orders.objectionTo(check.schema());
       reply.accept(new OperatorMessage.ServiceChecked(objection));
@@ -149,9 +143,6 @@ public final class OperatorDesk {
   private void changeRole(RoleChange change, Consumer<Reply> reply) {
     if (state.level() < Levels.SECOND) {
       reply.accept(new Refused("the managers keep no role below feature level 2"));
-    } else if (state.plan().streams() > 0
-        && (change.kind() == RoleChange.Kind.ADMIT || change.kind() == RoleChange.Kind.FOLLOW)) {
-      reply.accept(NO_LOG_READING);
     } else if (!change.isWellFormed()) {
       reply.accept(new Refused("a role needs addresses with their clusters' ids"));
     } else {

@@ -5,6 +5,7 @@ import dev.understudy.log.NodeLog;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.replica.Replicas;
+import dev.understudy.node.replica.protocol.Primary;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
@@ -15,6 +16,7 @@ import dev.understudy.service.Service;
 import dev.understudy.service.schema.UpgradeRules;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.ids.Mode;
+import dev.understudy.state.machine.AskLandmarks;
 import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.RestoreStep;
@@ -23,6 +25,7 @@ import dev.understudy.state.machine.Transition;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
@@ -33,6 +36,7 @@ public final class LogCalls {
   final ReaderHolds holds;
   public final OlderReaders olderReaders;
   final String description;
+  final StreamCalls streams;
   private final NodeLog logs;
   private final byte[] ownSchema;
   private final Supplier<byte[]> enabledSchema;
@@ -55,6 +59,7 @@ public final class LogCalls {
     olderReaders = new OlderReaders(parts);
     this.holds = holds;
     ownSchema = service.schema();
+    streams = new StreamCalls(this);
   }
 
   public static LogCalls accept(
@@ -89,11 +94,28 @@ public final class LogCalls {
 
   /** Adds to an answer the cluster that has taken the partition over, if one has. */
   void withSuccessor(int partition, LogMessage answer, Consumer<LogMessage> then) {
-    if (!(answer instanceof LogMessage.Found found)
-        || parts.state().modes().get(partition) != Mode.SEALED) {
+    if (answer instanceof LogMessage.Found found
+        && parts.state().modes().get(partition) == Mode.SEALED) {
+      askSuccessor(found.tag(), partition, found::succeededBy, then);
+    } else {
       then.accept(answer);
-      return;
     }
+  }
+
+  /** A partition of a stream need not have been loaded, so its mode may not be known. */
+  private void nameStream(LogMessage.Ask ask, Consumer<LogMessage> then) {
+    int stream = replicas.host.numberOf(ask.partition());
+    Function<String, LogMessage> answer =
+        successor -> new LogMessage.InStream(ask.tag(), stream, successor);
+    if (ask.ofPrimary()) {
+      askSuccessor(ask.tag(), ask.partition(), answer, then);
+    } else {
+      then.accept(answer.apply(""));
+    }
+  }
+
+  private void askSuccessor(
+      long tag, int partition, Function<String, LogMessage> answer, Consumer<LogMessage> then) {
     replicas.run(
         partition,
         new AskStation(false),
@@ -105,8 +127,8 @@ public final class LogCalls {
                     () ->
                         then.accept(
                             status == Status.OK
-                                ? found.succeededBy(Station.CODEC.fromBytes(body).successor())
-                                : new LogMessage.NotNow(found.tag()))));
+                                ? answer.apply(Station.CODEC.fromBytes(body).successor())
+                                : new LogMessage.NotNow(tag))));
   }
 
   void yieldTo(LogMessage.Succeeded news, Consumer<LogMessage> then) {
@@ -139,40 +161,66 @@ public final class LogCalls {
             && news.heirs().contains(ClusterAddress.idIn(station.successor())));
   }
 
-  LogMessage trace(LogMessage.Trace trace, long readIndex) {
+  boolean isInStream(int partition) {
+    return replicas.host.numberOf(partition) != partition;
+  }
+
+  void trace(LogMessage.Trace trace, Consumer<LogMessage> then) {
+    if (isInStream(trace.partition())) {
+      replicas.run(
+          trace.partition(),
+          new AskLandmarks(),
+          false,
+          (status, body) ->
+              then.accept(
+                  traceInStream(
+                      trace,
+                      status == Status.OK ? AskLandmarks.RESULT.fromBytes(body) : List.of())));
+    } else {
+      asPrimary(trace.partition(), readIndex -> then.accept(traceAlone(trace, readIndex)));
+    }
+  }
+
+  private LogMessage traceAlone(LogMessage.Trace trace, long readIndex) {
     Config config = readIndex < 0 ? null : replicas.configOf(trace.partition());
     if (config == null
-        || (config.stream() == null && readIndex > logs.partition(trace.partition()).lastIndex())) {
+        || config.stream() != null
+        || readIndex > logs.partition(trace.partition()).lastIndex()) {
       return new LogMessage.NotNow(trace.tag());
     }
+    return traced(
+        trace,
+        trace.position().precedesEndOf(logs.partition(trace.partition()), config),
+        readIndex);
+  }
+
+  /** A stream's openings do not tell where its partitions stood, so each remembers that itself. */
+  private LogMessage traceInStream(LogMessage.Trace trace, List<EntryId> landmarks) {
+    Primary primary = replicas.host.primaryOf(replicas.host.numberOf(trace.partition()));
+    if (primary == null || landmarks.isEmpty()) {
+      return new LogMessage.NotNow(trace.tag());
+    }
+    Position position = trace.position();
     boolean holds =
-        config.stream() == null
-            ? trace.position().precedesEndOf(logs.partition(trace.partition()), config)
-            : isInStream(trace, readIndex, config);
+        position.index() == 0
+            || landmarks.stream()
+                .anyMatch(
+                    known ->
+                        position.index() <= known.index()
+                            && position.term() <= known.term()
+                            && !primary.hasDoubtBetween(position.term(), known.term()));
+    return traced(trace, holds, landmarks.get(landmarks.size() - 1).index());
+  }
+
+  private LogMessage traced(LogMessage.Trace trace, boolean holds, long latestIndex) {
     Mode mode = parts.state().modes().get(trace.partition());
     return new LogMessage.Traced(
         trace.tag(),
         holds,
         writtenSchema(),
         parts.clock().wallMillis(),
-        readIndex,
+        latestIndex,
         mode == Mode.RESTORING || mode == Mode.STANDBY);
-  }
-
-  /**
-   * A stream's log does not show a partition's positions. So one of an earlier term is sure only if
-   * no term since has begun on less than all that was committed.
-   */
-  private boolean isInStream(LogMessage.Trace trace, long readIndex, Config config) {
-    long term = trace.position().term();
-    return trace.position().index() == 0
-        || (trace.position().index() <= readIndex
-            && (term == parts.state().inStream(trace.partition()).appliedTerm()
-                || (config.forcedAt() <= term
-                    && !config
-                        .evidence()
-                        .openings()
-                        .mayExclude(new EntryId(term, Long.MAX_VALUE)))));
   }
 
   /**
@@ -184,6 +232,41 @@ public final class LogCalls {
 
   /** The index is what {@link #asPrimary} has given, or 0 if any member may answer. */
   void read(LogMessage.Ask ask, long readIndex, int roomBytes, Consumer<LogMessage> then) {
+    Config config = replicas.configOf(ask.partition());
+    if (readIndex >= 0
+        && ask.ofPrimary()
+        && config != null
+        && config.forcedAt() > ask.after().term()) {
+      then.accept(new LogMessage.Forked(ask.tag()));
+    } else if (!isInStream(ask.partition())) {
+      readLog(ask, readIndex, roomBytes, then);
+    } else if (hasMoreOfEnded(ask)) {
+      readEnded(ask, roomBytes, then);
+    } else {
+      nameStream(ask, then);
+    }
+  }
+
+  /** Whether a log that has ended is still here, and goes on from that position. */
+  boolean hasMoreOfEnded(LogMessage.Ask ask) {
+    PartitionLog log = logs.holds(ask.partition()) ? logs.partition(ask.partition()) : null;
+    return log != null && ask.after().isIn(log) && ask.after().index() < log.committedIndex();
+  }
+
+  void readEnded(LogMessage.Ask ask, int roomBytes, Consumer<LogMessage> then) {
+    readLog(
+        ask,
+        0,
+        roomBytes,
+        answer ->
+            then.accept(
+                answer instanceof LogMessage.Found found
+                    ? found.with(LogMessage.NO_END, found.runs())
+                    : answer));
+  }
+
+  /** Takes the number of a log in the partition's place. */
+  void readLog(LogMessage.Ask ask, long readIndex, int roomBytes, Consumer<LogMessage> then) {
     long tag = ask.tag();
     if (readIndex < 0) {
       then.accept(new LogMessage.NotNow(tag));
@@ -192,11 +275,8 @@ public final class LogCalls {
     PartitionLog log = logs.partition(ask.partition());
     long after = ask.after().index();
     long committed = Math.max(readIndex, log.committedIndex());
-    Config config = replicas.configOf(ask.partition());
     if (committed > log.lastIndex()) {
       then.accept(new LogMessage.NotNow(tag));
-    } else if (ask.ofPrimary() && config != null && config.forcedAt() > ask.after().term()) {
-      then.accept(new LogMessage.Forked(tag));
     } else if (after < log.baseIndex()) {
       then.accept(
           new LogMessage.Gone(tag, new Position(log.baseIndex(), log.termAt(log.baseIndex()))));

@@ -1,10 +1,8 @@
 package dev.understudy.node.readers;
 
-import dev.understudy.env.Environment;
 import dev.understudy.node.link.NodeClock;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
-import dev.understudy.protocol.wire.AboutPartition;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.state.archive.LogMessage;
@@ -12,9 +10,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -31,12 +31,16 @@ final class ReaderConnection implements Channel.Handler<LogMessage> {
 
   private final LogCalls calls;
   private final Map<Place, Followed> followed = new LinkedHashMap<>();
+  private final Set<FollowedStream> followedStreams = new LinkedHashSet<>();
+
+  /** The tags of questions that need no poll. One that comes meanwhile must not call them quiet. */
+  private final Set<Long> beingAnswered = new LinkedHashSet<>();
+
   private final ArrayDeque<Runnable> toGather = new ArrayDeque<>();
   private @Nullable Channel<LogMessage> channel;
   private byte[] sentSchema = {};
   private int buildLevel;
   private boolean isStandby;
-  private boolean hasRefusedAStream;
   private @Nullable Long lastReader;
   private int gathering;
   private boolean isStarting;
@@ -52,6 +56,18 @@ final class ReaderConnection implements Channel.Handler<LogMessage> {
 
     /** A first question is always answered, since the answer has the schema. */
     boolean wasFound;
+  }
+
+  /** It goes with its answer. */
+  private static final class FollowedStream {
+    final LogMessage.FollowStream question;
+    final ReaderHolds.Hold hold;
+    boolean isDue;
+
+    FollowedStream(LogMessage.FollowStream question, ReaderHolds.Hold hold) {
+      this.question = question;
+      this.hold = hold;
+    }
   }
 
   ReaderConnection(LogCalls calls) {
@@ -71,14 +87,22 @@ final class ReaderConnection implements Channel.Handler<LogMessage> {
     calls.olderReaders.onHeard(buildLevel);
     if (message instanceof LogMessage.Follow follow) {
       lastReader = follow.reader();
+    } else if (message instanceof LogMessage.FollowStream follow) {
+      lastReader = follow.reader();
+    } else if (message instanceof LogMessage.Seek seek) {
+      lastReader = seek.reader();
     }
     if (isStandby && !calls.parts.state().role().mayHaveStandby(this::mayComeFrom)) {
       // It could not stop this cluster, so it must not seem ready to take over.
       send(new LogMessage.NotNow(message.tag()));
-    } else if (message instanceof AboutPartition question
-        && !(message instanceof LogMessage.Trace)
-        && isInAStream(question.partition())) {
-      refuseForAStream(message.tag());
+    } else if (message instanceof LogMessage.FollowStream follow) {
+      onFollow(follow);
+    } else if (message instanceof LogMessage.AskStream ask) {
+      calls.streams.read(ask, ASKED_BYTES, this::send);
+    } else if (message instanceof LogMessage.Seek seek) {
+      if (!seek.ofPrimary() || isLedHere(seek.tag(), seek.partitions().get(0).partition())) {
+        calls.streams.seek(seek, answerTo(seek));
+      }
     } else if (message instanceof LogMessage.Follow follow) {
       onFollow(follow);
     } else if (message instanceof LogMessage.Poll) {
@@ -90,51 +114,68 @@ final class ReaderConnection implements Channel.Handler<LogMessage> {
           new LogMessage.Description(
               message.tag(), calls.description, calls.parts.state().mostIdBytes()));
     } else if (message instanceof LogMessage.Trace trace) {
-      calls.asPrimary(trace.partition(), readIndex -> send(calls.trace(trace, readIndex)));
+      calls.trace(trace, this::send);
     } else if (!(message instanceof LogMessage.Ask ask)) {
       from.close();
     } else if (ask.ofPrimary()) {
       calls.asPrimary(
           ask.partition(), readIndex -> calls.read(ask, readIndex, ASKED_BYTES, this::send));
     } else {
-      calls.read(
-          ask,
-          calls.parts.log().partitions().contains(ask.partition()) ? 0 : -1,
-          ASKED_BYTES,
-          this::send);
+      calls.read(ask, calls.parts.log().holds(ask.partition()) ? 0 : -1, ASKED_BYTES, this::send);
     }
   }
 
-  private boolean isInAStream(int partition) {
-    return calls.replicas.host.numberOf(partition) != partition;
-  }
-
-  /** Such a partition has no log of its own, which would pass for one in which nothing happens. */
-  private void refuseForAStream(long tag) {
-    if (!hasRefusedAStream) {
-      hasRefusedAStream = true;
-      calls
-          .parts
-          .env()
-          .log(
-              Environment.Level.WARN,
-              "a cluster with `streams` cannot yet be archived or followed by a standby");
-    }
-    send(new LogMessage.NotNow(tag));
-  }
-
-  /** A standby's reader is its cluster's id plus its partition. */
+  /** A standby's reader is its cluster's id plus its partition, or its node. */
   private boolean mayComeFrom(long cluster) {
     return lastReader == null || Long.compareUnsigned(lastReader - cluster, Integer.MAX_VALUE) <= 0;
   }
 
+  private Consumer<LogMessage> answerTo(LogMessage question) {
+    beingAnswered.add(question.tag());
+    return answer -> {
+      beingAnswered.remove(question.tag());
+      send(answer);
+    };
+  }
+
+  /** If not, it answers. */
+  private boolean isLedHere(long tag, int partition) {
+    Config config = calls.replicas.configOf(partition);
+    if (config != null && config.primary().equals(calls.parts.log().self())) {
+      return true;
+    }
+    send(
+        new LogMessage.NotNow(
+            tag,
+            config == null ? null : calls.parts.managers().addressOf(config.primary().node())));
+    return false;
+  }
+
+  private void onFollow(LogMessage.FollowStream follow) {
+    LogMessage.AskStream ask = follow.ask();
+    if (!isLedHere(follow.tag(), ask.wanted().first())) {
+      return;
+    } else if (!calls.streams.hasEnded(ask)) {
+      followedStreams.add(
+          new FollowedStream(
+              follow, calls.holds.place(ask.stream(), follow.reader(), follow.keptAfter())));
+      return;
+    } else if (calls.parts.log().holds(ask.stream())) {
+      calls.holds.place(ask.stream(), follow.reader(), follow.keptAfter());
+    }
+    calls.streams.follow(follow, -1, FOLLOWED_BYTES, answerTo(follow));
+  }
+
   private void onFollow(LogMessage.Follow follow) {
-    Config config = calls.replicas.configOf(follow.partition());
-    if (config == null || !config.primary().equals(calls.parts.log().self())) {
-      send(
-          new LogMessage.NotNow(
-              follow.tag(),
-              config == null ? null : calls.parts.managers().addressOf(config.primary().node())));
+    if (!isLedHere(follow.tag(), follow.partition())) {
+      return;
+    } else if (calls.isInStream(follow.partition())) {
+      followed.remove(new Place(follow.partition(), follow.reader()));
+      calls.read(
+          new LogMessage.Ask(follow.tag(), follow.partition(), follow.after(), true),
+          -1,
+          ASKED_BYTES,
+          answerTo(follow));
       return;
     }
     Followed each =
@@ -147,7 +188,7 @@ final class ReaderConnection implements Channel.Handler<LogMessage> {
 
   private void onPoll(long tag) {
     long now = calls.parts.env().nanos();
-    List<Long> due = new ArrayList<>();
+    List<Long> due = new ArrayList<>(beingAnswered);
     List<Runnable> lookings = new ArrayList<>();
     for (Followed each : followed.values()) {
       LogMessage.Follow question = each.question;
@@ -159,6 +200,7 @@ final class ReaderConnection implements Channel.Handler<LogMessage> {
         long latest = calls.replicas.surelyLatestIndex(question.partition(), now);
         if (latest >= 0
             && each.wasFound
+            && !calls.isInStream(question.partition())
             && calls.endsAt(question.partition(), question.after(), latest)) {
           continue;
         }
@@ -166,6 +208,18 @@ final class ReaderConnection implements Channel.Handler<LogMessage> {
         lookings.add(() -> look(each, question, latest));
       }
       due.add(question.tag());
+    }
+    for (FollowedStream each : followedStreams) {
+      each.hold.heardNanos = now;
+      if (!each.isDue) {
+        long latest = calls.streams.surelyLatestIndex(each.question.ask().stream(), now);
+        if (latest >= 0 && calls.streams.endsAt(each.question, latest)) {
+          continue;
+        }
+        each.isDue = true;
+        lookings.add(() -> look(each, latest));
+      }
+      due.add(each.question.tag());
     }
     NodeClock clock = calls.parts.clock();
     send(
@@ -186,6 +240,32 @@ final class ReaderConnection implements Channel.Handler<LogMessage> {
     } else {
       calls.asPrimary(question.partition(), queue);
     }
+  }
+
+  private void look(FollowedStream each, long latest) {
+    LogMessage.AskStream ask = each.question.ask();
+    Consumer<LogMessage> gathered =
+        answer -> {
+          followedStreams.remove(each);
+          onGathered(answer);
+        };
+    LongConsumer queue =
+        readIndex -> {
+          toGather.add(
+              () -> calls.streams.follow(each.question, readIndex, FOLLOWED_BYTES, gathered));
+          gatherMore();
+        };
+    if (latest >= 0) {
+      queue.accept(latest);
+    } else {
+      calls.streams.asPrimary(ask.stream(), ask.wanted().stream(), queue);
+    }
+  }
+
+  private void onGathered(LogMessage answer) {
+    send(answer);
+    gathering--;
+    gatherMore();
   }
 
   /** What finds the connection full waits for the next poll. */
@@ -211,9 +291,7 @@ final class ReaderConnection implements Channel.Handler<LogMessage> {
             each.question = null;
             each.wasFound = answer instanceof LogMessage.Found;
           }
-          send(answer);
-          gathering--;
-          gatherMore();
+          onGathered(answer);
         };
     calls.read(
         ask,

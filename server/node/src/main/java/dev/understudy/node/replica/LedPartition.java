@@ -95,6 +95,11 @@ public abstract sealed class LedPartition permits LonePartition, PartitionInStre
   /** Its last entry in the log, once {@link #indexBeforeWrites} has given one. */
   abstract long lastIndex();
 
+  /** See {@link dev.understudy.protocol.IdRules#followsDoubt}. */
+  boolean followsDoubt() {
+    return false;
+  }
+
   /** Whether a released heap state may be converted, now that it is applied through that index. */
   abstract boolean mayConvert(long index);
 

@@ -55,6 +55,11 @@ final class PartitionInStream extends LedPartition {
     return lastIndex;
   }
 
+  @Override
+  boolean followsDoubt() {
+    return lastIndex > 0 && primary.hasDoubtBetween(lastTerm, primary.term);
+  }
+
   /** Released data is converted before it joins a stream. */
   @Override
   boolean mayConvert(long index) {

@@ -180,7 +180,7 @@ public final class Replicas {
   }
 
   /** The partition, if it is led here. */
-  private @Nullable LedPartition led(int partition) {
+  public @Nullable LedPartition led(int partition) {
     Primary primary = host.primaryOf(host.numberOf(partition));
     return primary == null ? null : ((LedPartitions) primary.partitions).get(partition);
   }

@@ -12,6 +12,7 @@ import dev.understudy.protocol.CallMessage.WriteRequest;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.IdRules;
 import dev.understudy.protocol.Place;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Encoder;
@@ -283,8 +284,8 @@ public final class Writes {
   private void runOpening() {
     isOpened = true;
     long wallMillis = led.node.parts.clock().wallMillis();
-    led.state.run(
-        Entry.opening(primary.term, ++lastNumberedIndex, wallMillis, idWindowMillis), onCompleted);
+    IdRules rules = new IdRules(idWindowMillis, true, led.followsDoubt());
+    led.state.run(Entry.opening(primary.term, ++lastNumberedIndex, wallMillis, rules), onCompleted);
   }
 
   private void number(Taken taken) {

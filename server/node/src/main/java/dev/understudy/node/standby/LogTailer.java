@@ -64,17 +64,22 @@ final class LogTailer implements LogTail.Listener {
     mirror.needSchema(schema);
     waiting.add(run);
     received = new Position(run.lastIndex(), run.term());
-    if (!hold(run.weightBytes())
-        || waitingBytes > MOST_WAITING_BYTES
+    hold(run.weightBytes());
+    if ((!hasRoom() && (cursor == null || !cursor.isInStream()))
         || mirror.env.rarely("a standby has no room for entries")) {
       pause();
     }
     advanceSoon();
   }
 
-  private boolean hold(long bytes) {
+  private void hold(long bytes) {
     waitingBytes += bytes;
-    return mirror.hold(bytes);
+    mirror.hold(bytes);
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return waiting.isEmpty() || (waitingBytes <= MOST_WAITING_BYTES && mirror.hasRoom());
   }
 
   @Override

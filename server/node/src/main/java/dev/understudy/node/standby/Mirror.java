@@ -2,12 +2,13 @@ package dev.understudy.node.standby;
 
 import dev.understudy.env.ClusterAddress;
 import dev.understudy.env.Environment;
+import dev.understudy.node.replica.LedPartition;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.schema.UpgradeRules;
-import dev.understudy.state.PartitionState;
 import dev.understudy.state.archive.LogMessage;
+import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.ids.Mode;
 import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.MirrorStep;
@@ -165,8 +166,14 @@ final class Mirror {
         && !all.parts.state().role().latestAddressOf(source.address).equals(source.address);
   }
 
-  PartitionState state() {
-    return all.parts.state().partition(partition);
+  /** Gives the partition's state as it is now, or null. */
+  void export(Consumer<Snapshots.@Nullable Export> then) {
+    LedPartition led = all.replicas.led(partition);
+    if (led == null) {
+      then.accept(null);
+    } else {
+      led.state.export(led.state.appliedIndex(), then);
+    }
   }
 
   int parent() {
@@ -274,9 +281,14 @@ final class Mirror {
     }
   }
 
-  /** Counts bytes that wait for their step, and returns whether the node has room for more. */
-  boolean hold(long bytes) {
-    return all.hold(bytes);
+  /** Counts bytes that wait for their step. */
+  void hold(long bytes) {
+    all.hold(bytes);
+  }
+
+  /** Whether the node has room for more of those. */
+  boolean hasRoom() {
+    return all.hasRoom();
   }
 
   boolean isStopped() {

@@ -211,8 +211,11 @@ public final class Mirrors {
     Objects.requireNonNull(led.get(partition)).trouble = trouble;
   }
 
-  boolean hold(long bytes) {
+  void hold(long bytes) {
     heldBytes += bytes;
+  }
+
+  boolean hasRoom() {
     return heldBytes < MOST_HELD_BYTES;
   }
 

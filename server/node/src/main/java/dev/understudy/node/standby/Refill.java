@@ -148,7 +148,7 @@ final class Refill {
     } else if (mirror.isRival(successor)) {
       store(StagedCopy.removal(), () -> mirror.onHandedTo(successor));
     } else {
-      stageIds(ids, 0);
+      stageIds(RequestIds.withoutLandmarks(ids), 0);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.understudy.node.standby;
 
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Role;
 import dev.understudy.protocol.RoleChange;
 import dev.understudy.protocol.wire.Levels;
@@ -13,6 +14,7 @@ import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.Station;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.machine.Transition;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,19 +31,32 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RoleDuties {
   private static final long REVIEW_NANOS = 500_000_000;
+  private static final int ASKED_AT_ONCE = 64;
   private static final AskStation ASK = new AskStation(false);
 
   private final NodeParts parts;
   private final Mirrors mirrors;
 
-  /** By partition, the term in which it was found to fit the role. */
-  private final Map<Integer, Long> fitting = new TreeMap<>();
+  /** By the number of their log. */
+  private final Map<Integer, Round> rounds = new TreeMap<>();
 
   private final Set<Integer> asked = new TreeSet<>();
   private final Map<Role.Elder, StopNotice> notices = new LinkedHashMap<>();
   private Role role = Role.UNKNOWN;
   private @Nullable RoleChange news;
   private long reviewNanos;
+
+  /** The partitions of one log that have yet to be found to fit the role in a term. */
+  private static final class Round {
+    final long term;
+    final Set<Integer> unproven = new TreeSet<>();
+    final ArrayDeque<Integer> unasked = new ArrayDeque<>(1);
+
+    Round(Config config) {
+      term = config.term();
+      config.partitions().stream().forEach(unproven::add);
+    }
+  }
 
   public RoleDuties(Mirrors mirrors) {
     this.mirrors = mirrors;
@@ -61,7 +76,7 @@ public final class RoleDuties {
     reviewNanos = nowNanos + REVIEW_NANOS;
     if (role.version() != parts.state().role().version()) {
       role = parts.state().role();
-      fitting.clear();
+      rounds.clear();
     }
     if (role.successor().isEmpty() && parts.switchboard().level() >= Levels.SECOND) {
       lookForNews();
@@ -69,17 +84,50 @@ public final class RoleDuties {
           .heardAddresses()
           .forEach(heard -> tell(new RoleChange(RoleChange.Kind.SOURCE_MOVED, heard, List.of())));
     }
-    if (role.source() != null || !role.successor().isEmpty()) {
+    if (hasDuty() || !role.isGuarded() || !role.unstopped().isEmpty()) {
       List.copyOf(parts.log().partitions()).forEach(this::review);
     }
     reviewNotices(mirrors.termLedHere(0) == 0 ? List.of() : role.unstopped());
   }
 
-  private void review(int partition) {
-    long term = mirrors.termLedHere(partition);
-    if (term == 0 || fitting.getOrDefault(partition, 0L) == term) {
+  /** Whether each partition must be enlisted, or must send its callers elsewhere. */
+  private boolean hasDuty() {
+    return role.source() != null || !role.successor().isEmpty();
+  }
+
+  /** A term does not open a stream's partitions, so only a visit shows this node their modes. */
+  private void review(int number) {
+    Config config = mirrors.replicas.host.configOf(number);
+    if (config == null
+        || (config.stream() == null && !hasDuty())
+        || mirrors.termLedHere(config.partitions().first()) != config.term()) {
+      rounds.remove(number);
       return;
     }
+    Round round = rounds.get(number);
+    if (round == null || round.term != config.term()) {
+      round = new Round(config);
+      rounds.put(number, round);
+    }
+    if (round.unasked.isEmpty()) {
+      round.unasked.addAll(round.unproven);
+      for (int asks = Math.min(ASKED_AT_ONCE, round.unasked.size()); asks > 0; asks--) {
+        askNext(round);
+      }
+    }
+  }
+
+  private void askNext(Round round) {
+    Integer partition = round.unasked.poll();
+    while (partition != null && asked.contains(partition)) {
+      partition = round.unasked.poll();
+    }
+    if (partition != null) {
+      review(partition, round);
+    }
+  }
+
+  private void review(int partition, Round round) {
     Role judged = role;
     Role.Elder source = role.successor().isEmpty() ? role.source() : null;
     run(
@@ -90,16 +138,17 @@ public final class RoleDuties {
             return;
           }
           Transition due =
-              source == null
-                  ? evictionOf(Station.CODEC.fromBytes(found))
-                  : enlistmentOf(RestoreStep.Standing.CODEC.fromBytes(found), source);
+              source != null
+                  ? enlistmentOf(RestoreStep.Standing.CODEC.fromBytes(found), source)
+                  : hasDuty() ? evictionOf(Station.CODEC.fromBytes(found)) : null;
           if (due == null) {
-            fitting.put(partition, term);
+            round.unproven.remove(partition);
           } else {
             parts.env().reached("a partition is told its cluster's role");
-            run(partition, due, station -> {});
+            run(partition, due, station -> {}, () -> {});
           }
-        });
+        },
+        () -> askNext(round));
   }
 
   private @Nullable Transition evictionOf(Station found) {
@@ -127,7 +176,8 @@ public final class RoleDuties {
       run(
           telling.get(parts.env().random().nextInt(telling.size())),
           ASK,
-          found -> onStation(Station.CODEC.fromBytes(found)));
+          found -> onStation(Station.CODEC.fromBytes(found)),
+          () -> {});
     }
   }
 
@@ -167,7 +217,7 @@ public final class RoleDuties {
   }
 
   /** The next review tries again whatever fails. */
-  private void run(int partition, SystemCommand command, Consumer<byte[]> then) {
+  private void run(int partition, SystemCommand command, Consumer<byte[]> then, Runnable always) {
     if (asked.add(partition)) {
       mirrors.replicas.run(
           partition,
@@ -182,6 +232,7 @@ public final class RoleDuties {
                         if (status == Status.OK) {
                           then.accept(body);
                         }
+                        always.run();
                       }));
     }
   }

@@ -46,7 +46,9 @@ final class Source {
         new Switchboard(env, ClusterAddress.idIn(address), parts.log().self());
     memberLocations = new MemberLocations(env, switchboard, Address.parseAll(address));
     links = new LogLinks(env, switchboard, new OwnClock(parts, comparer));
-    tail = new LogTail(env, links, POLL_PAUSE_NANOS);
+    tail =
+        new LogTail(
+            env, links, POLL_PAUSE_NANOS, parts.log().cluster() + parts.log().self().node());
     downloads = new Downloads(env, switchboard, memberLocations, parts.state().space());
   }
 

@@ -33,7 +33,7 @@ final class Unpacking {
         MirrorStep.of(MirrorStep.Kind.COPY_BEGINS, first.step().position(), 0, new Changes()),
         () -> {
           if (first.number() == 0) {
-            mirror.state().export(mirror.state().appliedIndex(), export -> erase(export, first));
+            mirror.export(export -> erase(export, first));
           } else {
             mirror.env.reached("a standby goes on with a staged copy");
             load(first);

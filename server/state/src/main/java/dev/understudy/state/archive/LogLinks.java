@@ -81,7 +81,7 @@ public final class LogLinks {
         });
   }
 
-  /** The question is a {@link LogMessage.Follow}. */
+  /** The question is one that the node holds, as a {@link LogMessage.Follow}. */
   void follow(
       Address node,
       LongFunction<LogMessage> question,

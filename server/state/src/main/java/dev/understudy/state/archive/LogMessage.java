@@ -3,6 +3,7 @@ package dev.understudy.state.archive;
 import dev.understudy.env.Address;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.wire.AboutPartition;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Decoder;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What an operator or a standby asks a node about its logs. A tag comes back unchanged. */
 public sealed interface LogMessage {
+  /** In place of the commit point of a log whose partitions go on in another. */
+  long NO_END = Long.MAX_VALUE;
+
   long tag();
 
   /**
@@ -65,6 +69,10 @@ public sealed interface LogMessage {
       implements LogMessage {
     public Found withSchema(byte[] other) {
       return new Found(tag, committedIndex, runs, other, coveredTerm, successor);
+    }
+
+    public Found with(long otherIndex, List<Entries> otherRuns) {
+      return new Found(tag, otherIndex, otherRuns, schema, coveredTerm, successor);
     }
 
     public Found succeededBy(String address) {
@@ -132,6 +140,72 @@ public sealed interface LogMessage {
   /** The answer to that, once it is committed. */
   record Yielded(long tag) implements LogMessage {}
 
+  /**
+   * The answer to a {@link Follow} or an {@link Ask} of a partition whose entries are in a stream.
+   *
+   * @param successor as in {@link Found}
+   */
+  record InStream(long tag, int stream, String successor) implements LogMessage {}
+
+  /** The last entry that a reader has of a partition. */
+  record Reached(int partition, Position position) {}
+
+  /**
+   * Asks where in the streams' logs some partitions go on. The search may be long, so the asker
+   * waits as for a {@link Follow}.
+   *
+   * @param ofPrimary as in {@link Ask}, of the stream that has the first
+   */
+  record Seek(long tag, List<Reached> partitions, boolean ofPrimary, long reader)
+      implements LogMessage {
+    public Seek {
+      if (partitions.isEmpty()) {
+        throw new IllegalArgumentException("a search needs a partition");
+      }
+    }
+  }
+
+  /**
+   * The answer to that. The lists give places in the question. Of a partition that is in none, the
+   * node cannot tell now.
+   *
+   * @param forcedAt that of the stream's configuration
+   */
+  record Sought(
+      long tag, List<Start> starts, List<Integer> gone, List<Integer> forked, long forcedAt)
+      implements LogMessage {}
+
+  /**
+   * All that those partitions have logged since lies after a position in a stream's log.
+   *
+   * @param end the history through this entry has their positions
+   */
+  record Start(int stream, Position after, Position end, List<Integer> places) {}
+
+  /**
+   * As an {@link Ask} of any member, for the entries of a stream. They come with only the wanted
+   * partitions' sections. If the stream has ended, their commit point is {@link #NO_END}, and after
+   * the last the answer is {@link Forked}.
+   */
+  record AskStream(long tag, int stream, Position after, PartitionRanges wanted)
+      implements LogMessage {}
+
+  /**
+   * The same as a {@link Follow}.
+   *
+   * @param passes later entries that the history must have too
+   * @param forcedAt as when the partitions were sought. Any other is a fork.
+   * @param keptAfter the reader needs the entries after this index, also for other partitions
+   */
+  record FollowStream(
+      AskStream ask, List<Position> passes, long forcedAt, long reader, long keptAfter)
+      implements LogMessage {
+    @Override
+    public long tag() {
+      return ask.tag;
+    }
+  }
+
   /** Asks how the node was started. */
   record Describe(long tag) implements LogMessage {}
 
@@ -164,5 +238,10 @@ public sealed interface LogMessage {
           .with(10, Poll.class)
           .with(11, Polled.class)
           .with(12, Succeeded.class)
-          .with(13, Yielded.class);
+          .with(13, Yielded.class)
+          .with(14, InStream.class)
+          .with(15, Seek.class)
+          .with(16, Sought.class)
+          .with(17, AskStream.class)
+          .with(18, FollowStream.class);
 }

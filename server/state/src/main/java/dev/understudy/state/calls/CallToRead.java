@@ -3,6 +3,7 @@ package dev.understudy.state.calls;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Effect;
 import dev.understudy.state.PartitionState.Answer;
+import dev.understudy.state.ids.Mode;
 import dev.understudy.state.machine.PartitionMachine;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,9 @@ final class CallToRead extends CallJob {
   private byte[] result = NOTHING;
   long sawIndex;
 
+  /** A partition of a stream may have applied nothing since the start, which would have told it. */
+  private Mode foundMode = Mode.OPEN;
+
   CallToRead(StoreCalls calls, Runner by, Request request, Answer answer) {
     super(calls, by, request, answer.deadlineNanos());
     this.answer = answer;
@@ -26,6 +30,7 @@ final class CallToRead extends CallJob {
   @Override
   @Nullable Effect screen(PartitionMachine machine) {
     by.readMillis = wallMillis;
+    foundMode = request.handler() == null ? Mode.OPEN : machine.mode();
     String bar = request.handler() != null ? null : calls.track.barOn(request.bytes(), queuedNanos);
     if (bar != null) {
       return by.dropped(request, bar);
@@ -48,6 +53,9 @@ final class CallToRead extends CallJob {
 
   @Override
   void deliver() {
+    if (foundMode != Mode.OPEN) {
+      calls.setMode(foundMode);
+    }
     if (sawIndex <= calls.appliedIndex() || by.isAbandoned()) {
       send();
     } else {

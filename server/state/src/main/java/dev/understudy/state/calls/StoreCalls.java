@@ -276,7 +276,7 @@ public final class StoreCalls {
     endTerm();
   }
 
-  private void setMode(Mode now) {
+  void setMode(Mode now) {
     if (now != mode && !closed) {
       mode = now;
       shared.host.events().onMode(partition, now);

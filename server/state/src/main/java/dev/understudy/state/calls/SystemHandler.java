@@ -4,6 +4,7 @@ import dev.understudy.protocol.Effect;
 import dev.understudy.service.rows.KeyedStore;
 import dev.understudy.service.rows.SystemRows;
 import dev.understudy.service.schema.Schema;
+import dev.understudy.state.machine.AskLandmarks;
 import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.CheckStates;
 import dev.understudy.state.machine.Deliver;
@@ -146,6 +147,8 @@ interface SystemHandler {
     } else if (command instanceof AskStation ask) {
       return (by, machine, request) ->
           by.awaitsEnlistment(machine) ? Runner.NO_ROOM : ask.runOn(machine);
+    } else if (command instanceof AskLandmarks ask) {
+      return (by, machine, request) -> ask.runOn(machine);
     } else if (command instanceof ReadStaged read) {
       return (by, machine, request) -> read.runOn(machine);
     } else if (command instanceof Visit visit) {

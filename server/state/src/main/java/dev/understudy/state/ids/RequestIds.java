@@ -1,10 +1,13 @@
 package dev.understudy.state.ids;
 
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Write;
+import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.protocol.wire.Records;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -47,6 +50,15 @@ public final class RequestIds {
    */
   private static final int FORMAT_WITH_CLOSED_KEYS = 3;
 
+  /** Has the {@link #landmarks}, and then goes on likewise. Only streams' partitions have any. */
+  private static final int FORMAT_WITH_LANDMARKS = 4;
+
+  /** As many as a configuration keeps of each kind of opening. */
+  private static final int MOST_LANDMARKS = 32;
+
+  private static final Codec<List<EntryId>> LANDMARKS =
+      Records.listOf(Records.codec(EntryId.class));
+
   private static final int FEW_SLOTS = 16;
 
   /** Fewer are not worth packing. */
@@ -79,6 +91,8 @@ public final class RequestIds {
 
   /** Null unless a restore has begun here. */
   private @Nullable Restoration restoration;
+
+  private List<EntryId> landmarks = List.of();
 
   /** Null unless it has been needed since the last sweep. */
   private @Nullable HeldSequences heldSequences;
@@ -146,6 +160,25 @@ public final class RequestIds {
 
   public void setRestoration(Restoration latest) {
     restoration = latest;
+  }
+
+  /** The last entries before the latest terms that followed a doubt, oldest first. */
+  public List<EntryId> landmarks() {
+    return landmarks;
+  }
+
+  public void setLandmarks(List<EntryId> all) {
+    landmarks = List.copyOf(all.subList(Math.max(0, all.size() - MOST_LANDMARKS), all.size()));
+  }
+
+  /** Encoded ids as another cluster is to get them, whose build need not know of landmarks. */
+  public static byte[] withoutLandmarks(byte[] encoded) {
+    RequestIds ids = encoded.length == 0 ? null : decode(encoded, 1);
+    if (ids == null || ids.landmarks.isEmpty()) {
+      return encoded;
+    }
+    ids.landmarks = List.of();
+    return ids.encode();
   }
 
   public Mode mode() {
@@ -396,6 +429,9 @@ public final class RequestIds {
         ClientRecord.encode(recordOf(client), apart, out);
       }
     }
+    if (!landmarks.isEmpty()) {
+      LANDMARKS.encode(landmarks, out.putVar(HAS_FORMAT).putVar(FORMAT_WITH_LANDMARKS));
+    }
     if (times != null) {
       times.encode(out.putVar(HAS_FORMAT).putVar(FORMAT));
     }
@@ -428,6 +464,8 @@ public final class RequestIds {
       long format = in.getVar();
       if (format == FORMAT_WITH_CLOSED_KEYS) {
         skipClosedKeys(in);
+      } else if (format == FORMAT_WITH_LANDMARKS) {
+        ids.landmarks = LANDMARKS.decode(in);
       } else if (format == FORMAT) {
         ids.times = IssueTimes.decode(in);
       } else {

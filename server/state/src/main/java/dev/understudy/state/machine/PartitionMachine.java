@@ -3,6 +3,7 @@ package dev.understudy.state.machine;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.IdRules;
 import dev.understudy.protocol.Write;
 import dev.understudy.service.Service;
@@ -15,6 +16,7 @@ import dev.understudy.state.rows.Changes;
 import dev.understudy.state.rows.Groups;
 import dev.understudy.state.rows.GuardedStore;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -110,6 +112,9 @@ public final class PartitionMachine {
       throw new IllegalStateException("entry " + entry.index() + " cannot follow " + index);
     }
     boolean beginsTerm = entry.term() != term;
+    if (beginsTerm && entry.idRules() != null && entry.idRules().followsDoubt()) {
+      addLandmark();
+    }
     index = entry.index();
     term = entry.term();
     if (status != Status.OK) {
@@ -210,7 +215,20 @@ public final class PartitionMachine {
     return effect.result();
   }
 
+  private void addLandmark() {
+    List<EntryId> all = new ArrayList<>(landmarks());
+    all.add(new EntryId(term, index));
+    ids = ids == null ? noIds() : ids;
+    ids.setLandmarks(all);
+  }
+
+  /** See {@link RequestIds#landmarks}. */
+  public List<EntryId> landmarks() {
+    return ids == null ? List.of() : ids.landmarks();
+  }
+
   private void replaceIds(RequestIds next) {
+    next.setLandmarks(landmarks());
     ids = next;
     if (secondIdRules) {
       next.useSecondRules();

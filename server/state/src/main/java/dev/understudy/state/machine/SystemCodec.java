@@ -44,6 +44,7 @@ final class SystemCodec {
           kind("ERA1", EraseKey.class),
           kind("MIR1", MirrorStep.class),
           kind("STA1", AskStation.class),
+          kind("LMK1", AskLandmarks.class),
           kind("STG1", ReadStaged.class),
           kind("ENL1", Transition.Enlist.class),
           kind("PRO1", Transition.Promote.class),

@@ -48,7 +48,8 @@ public sealed interface SystemCommand
         MirrorStep,
         ReadStaged,
         Transition,
-        AskStation {
+        AskStation,
+        AskLandmarks {
   /** The service's call that it runs, if it runs one. */
   default byte @Nullable [] call() {
     return null;

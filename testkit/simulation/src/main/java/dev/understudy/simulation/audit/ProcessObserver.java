@@ -227,7 +227,7 @@ public final class ProcessObserver {
     public void onCommitted(Config config, long index, long entryTerm) {
       super.onCommitted(config, index, entryTerm);
       checks.onCommitted(config, index, entryTerm);
-      if (archive != null) {
+      if (archive != null && config.stream() == null) {
         long nanos = machine.trueNanos();
         machine.tell(
             () -> archive.onCommitted(config.partition(), new EntryId(entryTerm, index), nanos));
@@ -254,6 +254,10 @@ public final class ProcessObserver {
     @Override
     public void onStreamApplied(int stream, Entry entry) {
       checks.onStreamApplied(stream, entry);
+      if (archive != null) {
+        long nanos = machine.trueNanos();
+        machine.tell(() -> archive.onStreamApplied(entry, nanos));
+      }
     }
 
     @Override

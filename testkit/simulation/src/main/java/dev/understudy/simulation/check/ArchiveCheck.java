@@ -4,6 +4,7 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.EntryId;
+import dev.understudy.protocol.Section;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.archive.LogTail;
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ public final class ArchiveCheck {
     final Map<Long, Set<Long>> appliedTerms = new HashMap<>();
 
     final TreeMap<Long, EntryId> committedByNanos = new TreeMap<>();
+    final Set<EntryId> sectionEnds = new HashSet<>();
     final TreeSet<EntryId> writes =
         new TreeSet<>(Comparator.comparingLong(EntryId::index).thenComparingLong(EntryId::term));
 
@@ -66,6 +68,16 @@ public final class ArchiveCheck {
 
   public void onCommitted(int partition, EntryId entry, long nanos) {
     partitions.get(partition).committedByNanos.put(nanos, entry);
+  }
+
+  /** No write of a stream is answered before some replica has applied its entry. */
+  public void onStreamApplied(Entry entry, long nanos) {
+    for (Section section : entry.sections()) {
+      EntryId last = new EntryId(entry.term(), section.run().lastIndex());
+      if (partitions.get(section.partition()).sectionEnds.add(last)) {
+        onCommitted(section.partition(), last, nanos);
+      }
+    }
   }
 
   public void onApplied(int partition, Entry entry) {
@@ -197,7 +209,7 @@ public final class ArchiveCheck {
             "the backup at entry %d is not that at entry %d with the archive between"
                 .formatted(saved.position.index(), before.position.index()));
       }
-      before = saved;
+      before = saved.position.index() == 0 ? before : saved;
       compared++;
     }
     return compared;

@@ -46,6 +46,8 @@ public final class SavedState implements ChangesSinceSave.RowTaker {
     before.rows.forEach(
         (at, value) -> kept.accept(at.get(0).array(), at.get(1).array(), value.array()));
     changesSinceSave.giveNewRows(rolled);
-    return rolled.rows.equals(rows) && Arrays.equals(changesSinceSave.ids(), ids);
+    // Only an entry fixes for how long ids are kept.
+    return rolled.rows.equals(rows)
+        && (position.index() == 0 || Arrays.equals(changesSinceSave.ids(), ids));
   }
 }

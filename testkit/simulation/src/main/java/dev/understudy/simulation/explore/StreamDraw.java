@@ -23,8 +23,6 @@ final class StreamDraw {
     return drawn
         .with("fleet.partitions", partitions)
         .with("settings.streams", streams)
-        .with("settings.store", "disk")
-        // The log of a stream cannot be archived yet.
-        .with("settings.backup", false);
+        .with("settings.store", "disk");
   }
 }

@@ -21,6 +21,7 @@ import dev.understudy.state.copy.CopyMessage;
 import dev.understudy.state.copy.CopySettings;
 import dev.understudy.state.machine.Position;
 import dev.understudy.workload.scenario.Fleet;
+import dev.understudy.workload.scenario.Scenario;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -44,6 +45,7 @@ public final class BackupOperator implements LogTail.Listener {
   private final EmulatedCluster cluster;
   private final ArchiveCheck check;
   private final int partitions;
+  private final boolean hasStreams;
   private final Machine machine;
   private final Environment env;
   private final Switchboard switchboard;
@@ -57,7 +59,10 @@ public final class BackupOperator implements LogTail.Listener {
   /** The world's thread writes it between windows. */
   private final List<List<Address>> members = new ArrayList<>();
 
-  public BackupOperator(World world, EmulatedCluster cluster, ArchiveCheck check, Fleet fleet) {
+  public BackupOperator(
+      World world, EmulatedCluster cluster, ArchiveCheck check, Scenario scenario) {
+    Fleet fleet = scenario.fleet();
+    hasStreams = scenario.settings().count("streams", 0) > 0;
     this.cluster = cluster;
     this.check = check;
     partitions = fleet.partitions();
@@ -108,7 +113,9 @@ public final class BackupOperator implements LogTail.Listener {
           Collections.reverse(primaryLast);
           return primaryLast;
         };
-    copies.receive(partition, 1, sources, false, then);
+    // A partition of a stream may never log an entry.
+    boolean mayStayEmpty = hasStreams && lastIndexes[partition] == 0 && !trimmed.get(partition);
+    copies.receive(partition, mayStayEmpty ? 0 : 1, sources, false, then);
   }
 
   /** A copy that was under way already may be from before the last archived entry. */

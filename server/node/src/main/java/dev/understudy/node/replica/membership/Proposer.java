@@ -99,6 +99,11 @@ public final class Proposer {
         evidence == Standing.DOUBTED ? Openings.ofDoubted(latest) : Openings.ofRestarted(latest);
   }
 
+  /** Those that the managers know, and those that they have yet to hear of. */
+  public Openings openings() {
+    return replica.config().evidence().openings().with(unreported);
+  }
+
   /** Whether the managers know all that this term has to tell them of its start. */
   public boolean hasNothingToReport() {
     return unreported.isEmpty();

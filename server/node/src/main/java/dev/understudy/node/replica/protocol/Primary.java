@@ -369,6 +369,12 @@ public final class Primary implements ReplicaRole {
     }
   }
 
+  /** Whether the later term may have begun without all that was committed in the earlier. */
+  public boolean hasDoubtBetween(long earlierTerm, long laterTerm) {
+    return (earlierTerm < laterTerm && earlierTerm < replica.config().forcedAt())
+        || proposer.openings().mayLieBetween(earlierTerm, laterTerm);
+  }
+
   private void openTerm(Standing evidence) {
     Config config = replica.config();
     Invariant.TERM_CONTAINS_FLOOR.require(config.isFloorMetBy(replica.log.summary()), config);
