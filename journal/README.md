@@ -110,6 +110,7 @@ One file for each design decision: the problem, the options tried with their num
 - [Results of lagging replicas](results-of-lagging-replicas.md)
 - [A repair may fill a small disk up to its reserve](repairs-on-small-disks.md)
 - [A write for every key](for-each.md)
+- [Importing files](import.md)
 - [Erasing a key](erasure.md)
 - [Readers of the log](log-readers.md)
 - [Reads from the disk](cold-reads.md)

@@ -78,6 +78,7 @@ public final class Main {
     commands.put("backup", BackupCommands.Backup.class);
     commands.put("restore", BackupCommands.Restore.class);
     commands.put("export", BackupCommands.Export.class);
+    commands.put("import", ImportCommand.class);
     commands.put("erase", EraseCommand.class);
     commands.put("standby", StandbyCommands.Follow.class);
     commands.put("promote", StandbyCommands.Promote.class);

@@ -17,8 +17,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -82,17 +80,6 @@ class EraseTest {
     return run(all.toArray());
   }
 
-  private String runRecipe(String address) throws Exception {
-    Matcher recipe =
-        Pattern.compile("```sh\n(.*?)```", Pattern.DOTALL)
-            .matcher(Files.readString(Path.of("../docs/erasure.md")));
-    assertTrue(recipe.find());
-    String script =
-        "set -e; ADDRESS=%s; all=(\"$@\"); understudy() { \"${all[@]}\" \"$@\"; }\n%s"
-            .formatted(address, recipe.group(1).replace("> ", "> " + scratch + "/"));
-    return Run.inShell(script, scratch).exits(0);
-  }
-
   /** Files come and go meanwhile. */
   private static List<String> holders(File place) throws IOException {
     List<String> found = new ArrayList<>();
@@ -136,7 +123,7 @@ class EraseTest {
     run("backup", "--cluster", address, "--to", backup);
     List<String> all = run("export", "--cluster", address).lines().sorted().toList();
 
-    String said = runRecipe(address);
+    String said = Run.recipe("erasure.md", scratch, address);
 
     String owned = "\"ann\": 1 rows, 0 saved states, 1 timers, 1 waiting messages and 1 events";
     assertTrue(said.contains("Would erase " + owned) && said.contains("Erased " + owned), said);

@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.tools.ToolProvider;
 
 /** One command, run in a process of its own as a user would run it. */
@@ -58,6 +60,21 @@ record Run(Process process, Path out, Path err) implements AutoCloseable {
             .start(),
         out,
         err);
+  }
+
+  /** Runs the first shell commands of a page in docs/, with their files in the scratch folder. */
+  static String recipe(String page, Path scratch, String address) throws Exception {
+    Matcher recipe =
+        Pattern.compile("```sh\n(.*?)```", Pattern.DOTALL)
+            .matcher(Files.readString(Path.of("../docs", page)));
+    assertTrue(recipe.find());
+    String script =
+        """
+        set -e; ADDRESS=%s; all=("$@"); all[1]=@$PWD/${all[1]#@}; cd %s
+        understudy() { "${all[@]}" "$@"; }
+        %s"""
+            .formatted(address, scratch, recipe.group(1));
+    return inShell(script, scratch).exits(0);
   }
 
   /** Compiles a user's class Impl, and returns its class path. */

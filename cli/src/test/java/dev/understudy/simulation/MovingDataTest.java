@@ -35,8 +35,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Each seed moves a busy cluster's data to another, by a restore or a switch. It draws faults,
- * wrong clocks, a recovery and a `for-each`, and judges by what the clients were told. {@code
- * -Dmoving.from=M -Dmoving.to=N} searches further.
+ * wrong clocks, a recovery, a `for-each` and an import, and judges by what the clients were told.
+ * {@code -Dmoving.from=M -Dmoving.to=N} searches further.
  */
 class MovingDataTest {
   private static final Schema SCHEMA = TwoRegions.SERVICE.description();
@@ -51,6 +51,8 @@ class MovingDataTest {
 
   private static final long FIRST_SEED_WITH_STREAMS = 23;
 
+  private static final long LAST_SEED_WITHOUT_IMPORTS = 30;
+
   @TempDir private Path directory;
   private TwoRegions regions;
   private Random random;
@@ -58,9 +60,10 @@ class MovingDataTest {
   private TokenJob job;
   private @Nullable TokenConsumers consumers;
   private @Nullable TokenErasures erasures;
+  private @Nullable TokenImport lines;
 
   static LongStream seeds() {
-    return LongStream.rangeClosed(Long.getLong("moving.from", 1), Long.getLong("moving.to", 30));
+    return LongStream.rangeClosed(Long.getLong("moving.from", 1), Long.getLong("moving.to", 33));
   }
 
   private void begin(long seed) {
@@ -78,6 +81,7 @@ class MovingDataTest {
     job = new TokenJob(regions);
     consumers = seed > LAST_SEED_WITHOUT_CONSUMERS ? new TokenConsumers(regions) : null;
     erasures = seed > LAST_SEED_WITHOUT_ERASURES ? new TokenErasures(regions) : null;
+    lines = seed > LAST_SEED_WITHOUT_IMPORTS ? new TokenImport(regions) : null;
     for (TwoRegions.Region region : List.of(regions.source, regions.standby)) {
       perhapsSetWrong(region.cluster.nodes.get(random.nextInt(3)).loops.get(0));
     }
@@ -86,11 +90,28 @@ class MovingDataTest {
 
   private void finishAndCheck(TokenConsumers.Move move, long throughMillis) {
     job.finishAndCheck(users);
+    if (lines != null) {
+      lines.finishAndCheck(users);
+    }
     if (consumers != null) {
       consumers.finishAndCheck(users, move);
     }
     if (erasures != null) {
       erasures.finishAndCheck(throughMillis);
+    }
+  }
+
+  private void startJobs() {
+    job.startIn(regions.source);
+    if (lines != null) {
+      lines.startIn(regions.source);
+    }
+  }
+
+  private void interruptJobs() {
+    job.interrupt();
+    if (lines != null) {
+      lines.interrupt();
     }
   }
 
@@ -116,9 +137,9 @@ class MovingDataTest {
     regions.startFaults();
     runUpTo(15_000);
     for (int left = random.nextInt(3); left > 0; left--) {
-      job.startIn(regions.source);
+      startJobs();
       runUpTo(1000);
-      job.interrupt();
+      interruptJobs();
     }
     regions.endFaults();
     runUpTo(8000);
@@ -128,9 +149,9 @@ class MovingDataTest {
   private void fallBehindInPart(List<Machine> readers) {
     List<Host> nodes = regions.source.cluster.nodes;
     regions.world.cut(nodes.get(random.nextInt(nodes.size())).loops, readers);
-    job.startIn(regions.source);
+    startJobs();
     runUpTo(2500);
-    job.interrupt();
+    interruptJobs();
   }
 
   /** Those readers then reach at most the primary of one other partition. */
@@ -262,7 +283,7 @@ class MovingDataTest {
     }
     long recoveredMillis = users.wallMillis();
     regions.startFaults();
-    job.startIn(regions.source);
+    startJobs();
     regions.finishAfterInterruptions(regions.switchOver());
     users.stop();
     users.assertRetriesRunNothing();

@@ -134,7 +134,7 @@ public final class Exporter {
         yield List.of(new KeyLine(partition, ownerOf(group).key(), state));
       }
       case DUE, BACKLOGS, RECEIVED, SETBACKS, CONSUMERS, ERASED -> List.of();
-      case FEED, JOBS, MIRRORED, MIRRORED_OUTBOX, MIRRORED_SETTLED -> List.of();
+      case FEED, JOBS, IMPORTS, MIRRORED, MIRRORED_OUTBOX, MIRRORED_SETTLED -> List.of();
       case EVENTS -> {
         if (!EventRows.isEvent(key)) {
           yield List.of();

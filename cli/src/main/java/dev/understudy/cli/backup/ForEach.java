@@ -25,8 +25,6 @@ import java.util.stream.IntStream;
 
 /** Lists every key that has rows, and then runs a {@link KeyJob} for them. */
 public final class ForEach implements KeyJob.Listener {
-  private static final int BAR_WIDTH = 20;
-
   private final Partitions partitions;
   private final Path scratch;
   private final Owners owners;
@@ -96,11 +94,7 @@ public final class ForEach implements KeyJob.Listener {
     ProgressLine line = new ProgressLine();
     while (failedCalls.copy().completeOnTimeout(-1L, 250, TimeUnit.MILLISECONDS).join() < 0) {
       listWanted(lists, copiesAtOnce);
-      long passed = ranNow.get() + ranEarlier.get();
-      int filled = (int) (BAR_WIDTH * passed / Math.max(1, keys));
-      line.show(
-          "[%s%s] %,d of %,d keys"
-              .formatted("#".repeat(filled), "-".repeat(BAR_WIDTH - filled), passed, keys));
+      line.show(ProgressLine.bar(ranNow.get() + ranEarlier.get(), keys, "keys"));
     }
     return new Report(keys - erased.get(), ranEarlier.get(), failedCalls.join());
   }

@@ -63,10 +63,10 @@ public final class Partitions implements AutoCloseable {
   final Duration patience;
 
   private final Operations operations;
-  final RealEnvironment env;
+  public final RealEnvironment env;
 
   // These belong to the loop.
-  final Primaries primaries;
+  public final Primaries primaries;
   private final LogLinks logLinks;
 
   /** Where a partition's members are, as far as the managers know. */
@@ -141,7 +141,7 @@ public final class Partitions implements AutoCloseable {
     operations.ask(new OperatorMessage.Inherit(savedSchema), OperatorMessage.Progress.class);
   }
 
-  void requireLevel(int level) {
+  public void requireLevel(int level) {
     operations.requireLevel(level);
   }
 
@@ -175,7 +175,7 @@ public final class Partitions implements AutoCloseable {
   }
 
   /** The position that a saved state must reach. */
-  Position end(int partition) {
+  public Position end(int partition) {
     return endOf(partition, standing(partition));
   }
 
@@ -226,7 +226,7 @@ public final class Partitions implements AutoCloseable {
   }
 
   /** Starts work on the loop, and waits until it gives its result or the reason for its failure. */
-  <T> T await(BiConsumer<Consumer<T>, Consumer<String>> work) {
+  public <T> T await(BiConsumer<Consumer<T>, Consumer<String>> work) {
     CompletableFuture<Supplier<T>> outcome = new CompletableFuture<>();
     Consumer<String> failed =
         reason ->

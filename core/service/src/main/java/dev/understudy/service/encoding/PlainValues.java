@@ -33,6 +33,11 @@ public final class PlainValues {
     };
   }
 
+  /** Any value as JSON has it. It is parsed when it is written. */
+  public static Object fromJson(String text) {
+    return new JsonText(text);
+  }
+
   public static String toJson(Object value) {
     return Json.print(value);
   }

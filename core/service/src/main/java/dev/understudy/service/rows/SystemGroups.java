@@ -53,7 +53,9 @@ public final class SystemGroups {
     /** The positions and the set-aside events of consumer groups. */
     CONSUMERS,
     /** When each erased key was last erased. */
-    ERASED
+    ERASED,
+    /** How far each import has come, and in the first partition the files that are known. */
+    IMPORTS
   }
 
   /** What the name of a key's group says. The table is empty outside its space. */

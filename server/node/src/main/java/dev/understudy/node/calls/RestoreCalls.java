@@ -15,14 +15,18 @@ import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.CheckStates;
 import dev.understudy.state.machine.EraseKey;
 import dev.understudy.state.machine.ListFailed;
+import dev.understudy.state.machine.ListImports;
 import dev.understudy.state.machine.ListJobFailures;
 import dev.understudy.state.machine.ListPutOff;
 import dev.understudy.state.machine.MarkJob;
+import dev.understudy.state.machine.NoteImports;
 import dev.understudy.state.machine.ReadJob;
 import dev.understudy.state.machine.ReadKey;
+import dev.understudy.state.machine.ReadLines;
 import dev.understudy.state.machine.ResolveFailed;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.ResumeTimers;
+import dev.understudy.state.machine.RunLine;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.machine.Transition;
 import dev.understudy.state.machine.TryLoad;
@@ -81,6 +85,8 @@ public final class RestoreCalls implements Channel.Handler<CallMessage>, Caller 
                   || asked instanceof Visit
                   || asked instanceof VisitIfThere
                   || asked instanceof MarkJob
+                  || asked instanceof NoteImports
+                  || asked instanceof RunLine
                   || asked instanceof EraseKey
                   || asked instanceof Transition
               : asked instanceof ListFailed
@@ -88,6 +94,8 @@ public final class RestoreCalls implements Channel.Handler<CallMessage>, Caller 
                   || asked instanceof TryLoad
                   || asked instanceof CheckStates
                   || asked instanceof ReadJob
+                  || asked instanceof ListImports
+                  || asked instanceof ReadLines
                   || asked instanceof ReadKey
                   || asked instanceof ListJobFailures
                   || asked instanceof AskStation;
@@ -95,8 +103,11 @@ public final class RestoreCalls implements Channel.Handler<CallMessage>, Caller 
         return "this is not a step of a restore, nor another command for operators";
       } else if (command.length > Write.MAX_COMMAND_BYTES) {
         return "the step is too long";
-      } else if (asked instanceof EraseKey && !calls.hasLevel(Levels.THIRD)) {
-        return "erasing waits for feature level 3, which the cluster has not enabled";
+      } else if ((asked instanceof EraseKey
+              || asked instanceof NoteImports
+              || asked instanceof RunLine)
+          && !calls.hasLevel(Levels.THIRD)) {
+        return "this waits for feature level 3, which the cluster has not enabled";
       }
       byte[] call = Objects.requireNonNull(asked).call();
       return call == null ? null : calls.objectionToWrite(call, request.partition());

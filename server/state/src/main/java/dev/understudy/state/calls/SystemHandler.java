@@ -16,21 +16,25 @@ import dev.understudy.state.machine.ListDue;
 import dev.understudy.state.machine.ListDueMessages;
 import dev.understudy.state.machine.ListFailed;
 import dev.understudy.state.machine.ListGroups;
+import dev.understudy.state.machine.ListImports;
 import dev.understudy.state.machine.ListJobFailures;
 import dev.understudy.state.machine.ListParcels;
 import dev.understudy.state.machine.ListPutOff;
 import dev.understudy.state.machine.ManageGroup;
 import dev.understudy.state.machine.MarkJob;
 import dev.understudy.state.machine.MirrorStep;
+import dev.understudy.state.machine.NoteImports;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.PutOff;
 import dev.understudy.state.machine.ReadJob;
 import dev.understudy.state.machine.ReadKey;
+import dev.understudy.state.machine.ReadLines;
 import dev.understudy.state.machine.ReadOwed;
 import dev.understudy.state.machine.ReadStaged;
 import dev.understudy.state.machine.ResolveFailed;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.ResumeTimers;
+import dev.understudy.state.machine.RunLine;
 import dev.understudy.state.machine.SavePosition;
 import dev.understudy.state.machine.Settle;
 import dev.understudy.state.machine.SystemCommand;
@@ -152,9 +156,13 @@ interface SystemHandler {
     } else if (command instanceof ReadStaged read) {
       return (by, machine, request) -> read.runOn(machine);
     } else if (command instanceof Visit visit) {
-      return new VisitHandler(visit, visit);
+      return new JobCallHandler(visit, visit::pass);
+    } else if (command instanceof RunLine line) {
+      return new JobCallHandler(line, (rows, failure) -> line.pass(rows, true));
+    } else if (command instanceof ReadLines read) {
+      return onRows(read::runOn);
     } else if (command instanceof VisitIfThere doubtful) {
-      return new VisitHandler(doubtful.visit(), doubtful);
+      return new JobCallHandler(doubtful, doubtful.visit()::pass);
     } else if (command instanceof TryLoad) {
       return new TryLoadHandler();
     } else if (command instanceof CheckStates check) {
@@ -176,6 +184,10 @@ interface SystemHandler {
     } else if (command instanceof ReadJob read) {
       return onRows(read::runOn);
     } else if (command instanceof ListJobFailures list) {
+      return onRows(list::runOn);
+    } else if (command instanceof NoteImports notes) {
+      return onRows(notes::runOn);
+    } else if (command instanceof ListImports list) {
       return onRows(list::runOn);
     } else if (command instanceof MarkJob mark) {
       return onRows(mark::runOn);

@@ -2,13 +2,19 @@ package dev.understudy.state.calls;
 
 import dev.understudy.protocol.Effect;
 import dev.understudy.service.rows.KeyedStore;
+import dev.understudy.service.rows.SystemRows;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.machine.Visit;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a job's call. A key whose call fails is passed all the same, and counted. */
-record VisitHandler(Visit visit, SystemCommand command) implements SystemHandler {
+/** Runs a call of a `for-each` or an import. One that fails is passed all the same, and noted. */
+record JobCallHandler(SystemCommand command, Passing failed) implements SystemHandler {
+  interface Passing {
+    /** Returns whether the call was the next. */
+    boolean pass(SystemRows rows, @Nullable String failure);
+  }
+
   @Override
   public @Nullable Effect screen(Runner by, PartitionMachine machine, Request request) {
     return null;
@@ -27,7 +33,7 @@ record VisitHandler(Visit visit, SystemCommand command) implements SystemHandler
             by,
             machine,
             rows ->
-                visit.pass(rows, Visit.failureIn(dropped.result()))
+                failed.pass(rows, Visit.failureIn(dropped.result()))
                     ? dropped.result()
                     : new byte[0]);
   }

@@ -1,0 +1,181 @@
+package dev.understudy.cli.imports;
+
+import dev.understudy.cli.backup.Partitions;
+import dev.understudy.cli.support.Failure;
+import dev.understudy.cli.support.ProgressLine;
+import dev.understudy.process.support.Json;
+import dev.understudy.protocol.wire.Levels;
+import dev.understudy.state.imports.Ledger;
+import dev.understudy.state.imports.Line;
+import dev.understudy.state.imports.LineJob;
+import dev.understudy.state.imports.Part;
+import dev.understudy.state.imports.Survey;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Reads all files to learn what they hold, and only then runs their lines, one file after another.
+ */
+public final class Import {
+  /** The further it reads ahead, the more lines of one partition travel together. */
+  private static final long READ_AHEAD_BYTES =
+      Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 4);
+
+  private static final long POLL_NANOS = 1_000_000;
+
+  private final Partitions partitions;
+  private final ProgressLine progress = new ProgressLine();
+  private final List<Surveyed> files = new ArrayList<>();
+  private final AtomicLong applied = new AtomicLong();
+  private final AtomicLong earlier = new AtomicLong();
+  private final AtomicLong failed = new AtomicLong();
+  private final AtomicLong heldBytes = new AtomicLong();
+  private long lines;
+
+  /**
+   * What has become of the files' lines, without blank ones.
+   *
+   * @param applied those that have taken effect, in this command or before it
+   * @param earlier those of them that this command found done
+   * @param failed those that are bad, or whose calls threw or were dropped
+   */
+  public record Report(long lines, long applied, long earlier, long failed) {}
+
+  private record Surveyed(WritesFile file, Survey.Plan plan) {}
+
+  /** Reads the files, names their bad lines, and writes nothing. */
+  public Import(Partitions partitions, List<Path> paths, boolean startsOver) throws IOException {
+    this.partitions = partitions;
+    LineParser parser = new LineParser(partitions.schema, partitions.count);
+    List<WritesFile> given = new ArrayList<>();
+    for (Path path : paths) {
+      given.add(new WritesFile(path, parser));
+    }
+    partitions.requireLevel(Levels.THIRD);
+    // This refuses a standby, or a cluster that is being restored.
+    var unused = partitions.end(0);
+    Ledger ledger = partitions.await((then, fail) -> Ledger.read(partitions.primaries, then, fail));
+    for (WritesFile file : given) {
+      try {
+        files.add(new Surveyed(file, survey(file, new Survey(ledger), startsOver)));
+      } catch (IllegalArgumentException refusal) {
+        throw new IllegalArgumentException(
+            "%s: %s. Nothing was written.".formatted(file.path, refusal.getMessage()), refusal);
+      }
+    }
+  }
+
+  private Survey.Plan survey(WritesFile file, Survey survey, boolean startsOver)
+      throws IOException {
+    file.read(
+        Long.MAX_VALUE,
+        chunk -> {
+          for (WritesFile.BadLine bad : chunk.bad()) {
+            name(file, bad.number(), bad.reason());
+            survey.addBad(bad.number());
+          }
+          chunk.lines().forEach(survey::add);
+          lines += chunk.lines().size() + chunk.bad().size();
+          progress.show("reading the files: %,d lines".formatted(lines));
+        });
+    Survey.Plan plan = survey.finish(startsOver);
+    plan.failedEarlier().forEach(line -> name(file, line, LineJob.FAILED_EARLIER));
+    return plan;
+  }
+
+  private void name(WritesFile file, long line, String reason) {
+    failed.incrementAndGet();
+    System.err.println(file.path + ":" + line + ": " + Json.escaped(reason));
+  }
+
+  public Report report() {
+    return new Report(lines, applied.get(), earlier.get(), failed.get());
+  }
+
+  /** From then on, a command that does not start over goes on with this one. */
+  public void begin() {
+    List<Part> parts =
+        files.stream().map(each -> each.plan.newPart()).filter(Objects::nonNull).toList();
+    var unused =
+        partitions.<Boolean>await(
+            (then, fail) ->
+                Ledger.note(partitions.primaries, parts, () -> then.accept(true), fail));
+  }
+
+  public void run() throws IOException {
+    for (Surveyed each : files) {
+      for (Survey.Job job : each.plan.jobs()) {
+        new Feeder(each.file).feed(job);
+      }
+    }
+  }
+
+  /** Gives one job its lines. It hears of them on the loop. */
+  private final class Feeder implements LineJob.Listener {
+    private final WritesFile file;
+    private final CompletableFuture<Boolean> outcome = new CompletableFuture<>();
+
+    Feeder(WritesFile file) {
+      this.file = file;
+    }
+
+    void feed(Survey.Job planned) throws IOException {
+      LineJob job = new LineJob(partitions.env, partitions.primaries, planned, this);
+      file.read(
+          planned.lastLine(),
+          chunk -> {
+            List<Line> own =
+                chunk.lines().stream().filter(line -> planned.runs(line.number())).toList();
+            await(() -> heldBytes.get() < READ_AHEAD_BYTES);
+            heldBytes.addAndGet(own.stream().mapToLong(Line::heapBytes).sum());
+            partitions.env.execute(() -> job.add(own));
+          });
+      partitions.env.execute(job::endOfLines);
+      await(outcome::isDone);
+      outcome.join();
+    }
+
+    private void await(BooleanSupplier condition) {
+      for (; !condition.getAsBoolean(); LockSupport.parkNanos(POLL_NANOS)) {
+        var unused = outcome.getNow(false);
+        showProgress();
+      }
+      showProgress();
+    }
+
+    private void showProgress() {
+      long done = applied.get() + failed.get();
+      progress.show(ProgressLine.bar(done, lines, "lines"));
+    }
+
+    @Override
+    public void onApplied(Line line, boolean now) {
+      applied.incrementAndGet();
+      earlier.addAndGet(now ? 0 : 1);
+      heldBytes.addAndGet(-line.heapBytes());
+    }
+
+    @Override
+    public void onFailed(Line line, String reason) {
+      name(file, line.number(), reason);
+      heldBytes.addAndGet(-line.heapBytes());
+    }
+
+    @Override
+    public void onFinished() {
+      outcome.complete(true);
+    }
+
+    @Override
+    public void onStopped(String reason) {
+      outcome.completeExceptionally(new Failure(reason));
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package dev.understudy.state.imports;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A file is words here. "?" is a bad line, "_" a blank one, and the call of "!x" fails. */
+class SurveyTest {
+  private final Ledger ledger = new Ledger();
+  private final Map<Long, Long> passed = new HashMap<>();
+
+  private String run(String file) {
+    return String.join(" ", run(List.of(file.split(" ")), false, Integer.MAX_VALUE));
+  }
+
+  /** Returns the lines that took effect, and is interrupted after so many calls. */
+  private List<String> run(List<String> words, boolean startsOver, int calls) {
+    Survey survey = new Survey(ledger);
+    List<Line> lines = new ArrayList<>();
+    for (int at = 0; at < words.size(); at++) {
+      if (words.get(at).equals("?")) {
+        survey.addBad(at + 1L);
+      } else if (!words.get(at).equals("_")) {
+        lines.add(new Line(at + 1L, Line.mix(1, words.get(at).hashCode()), 0, new byte[0]));
+        survey.add(lines.get(lines.size() - 1));
+      }
+    }
+    Survey.Plan plan = survey.finish(startsOver);
+    if (plan.newPart() != null) {
+      ledger.add(Ledger.noteOf(plan.newPart()));
+    }
+    List<String> applied = new ArrayList<>();
+    for (Survey.Job job : plan.jobs()) {
+      for (Line line : lines) {
+        boolean isNext = line.number() > passed.getOrDefault(job.part.job(), 0L);
+        if (job.runs(line.number()) && isNext && calls-- > 0) {
+          passed.put(job.part.job(), line.number());
+          String word = words.get((int) line.number() - 1);
+          if (word.startsWith("!")) {
+            ledger.add(Ledger.noteOfFailure(job.part, line));
+          } else {
+            applied.add(word);
+          }
+        }
+      }
+    }
+    return applied;
+  }
+
+  private void assertRefused(String file) {
+    assertThrows(IllegalArgumentException.class, () -> run(file));
+  }
+
+  @Test
+  void onlyMendedAndAppendedLinesRunAgain() {
+    assertEquals("a c e", run("? a !b c ? e"));
+    assertEquals("", run("? a !b c ? e"));
+    assertEquals("x", run("x a !b c _ e _"));
+    assertEquals("b f", run("x a b c _ e _ f"));
+    assertEquals("d", run("x a b c d e _ f"));
+    assertEquals("", run("x a b c d e _ f"));
+  }
+
+  @Test
+  void aFileWhoseImportedLinesHaveChangedIsRefused() {
+    assertEquals("a b c d", run("a b ? c d"));
+    assertRefused("a b c d");
+    assertRefused("a B ? c d");
+    assertRefused("new a b ? c d");
+    assertRefused("a b ? c");
+    assertEquals("x", run("a b x c d"));
+    assertRefused("a b y c d");
+    assertRefused("a b ? c d");
+  }
+
+  @Test
+  void anotherFileIsNewThoughItSharesALine() {
+    assertEquals("a b c", run("a b c"));
+    assertEquals("a y z", run("a y z"));
+  }
+
+  @Test
+  void aLineThatWasMendedInAFileOfItsOwnIsNotRepeated() {
+    assertEquals("a c", run("a ? c"));
+    assertEquals("b", run("b"));
+    assertRefused("a b c");
+    assertEquals("", run("a _ c"));
+  }
+
+  @Test
+  void aFileThatFailedAltogetherStandsForNoOther() {
+    assertEquals("", run("!a"));
+    assertEquals("x y", run("x y"));
+    assertEquals("p q", run("p q"));
+    assertEquals("a", run("a"));
+    assertEquals("", run("x y"));
+  }
+
+  @Test
+  void aRunThatStartedOverIsTheOneThatGoesOn() {
+    List<String> file = List.of("a", "b", "c");
+    assertEquals(file, run(file, false, 3));
+    assertEquals(List.of("a"), run(file, true, 1));
+    assertEquals("b c", run("a b c"));
+    assertEquals(file, run(file, true, 3));
+  }
+
+  static IntStream seeds() {
+    return IntStream.range(0, 200);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void eachLineTakesEffectOnceWhateverIsMendedOrInterrupted(int seed) {
+    Random random = new Random(seed);
+    List<String> file = new ArrayList<>(List.of("first"));
+    List<String> applied = new ArrayList<>();
+    for (int round = 0; round < 8; round++) {
+      for (int more = random.nextInt(6); more > 0; more--) {
+        file.add(random.nextInt(6) == 0 ? "_" : anyLine(random));
+      }
+      boolean ends = round == 7 || random.nextBoolean();
+      applied.addAll(run(file, false, ends ? Integer.MAX_VALUE : random.nextInt(5)));
+      for (int at = 0; at < file.size() && round < 7; at++) {
+        boolean wasNamed = file.get(at).equals("?") || (ends && file.get(at).startsWith("!"));
+        if (wasNamed && random.nextBoolean()) {
+          file.set(at, anyLine(random));
+        }
+      }
+    }
+    assertEquals(
+        file.stream().filter(word -> Character.isLetter(word.charAt(0))).sorted().toList(),
+        applied.stream().sorted().toList());
+  }
+
+  private static String anyLine(Random random) {
+    return List.of("?", "!" + random.nextInt(), "w" + random.nextInt()).get(random.nextInt(3));
+  }
+}
