@@ -20,6 +20,10 @@
 
 **Cost.** The last node holds what its stand-ins hold, and erased data stays in it that long.
 
-**What is left.** The log may take a third of the room on its disk. Beyond that, or when the disk is full, it is trimmed as before, since a full disk would stop every partition of the node. The three forms then return. `status` does not say so. `StandInsInTurnTest.alsoIfTheLastNodeIsShortOfRoom` is marked for it. Refusing that partition's writes at the bound would end it, but what is kept must still be carried forward on a disk that may be full, and that has not been tried.
+**The bound.** At first the log was trimmed as before once it took a third of the room on its disk, or the disk was full, and the three forms then returned. Now nothing trims it. Partitions that keep all refuse writes retryably while their entries together take that third, and `status` says so.
 
-**Test.** `StandInsInTurnTest.oneThatReturnsLateKeepsItsLog` and `soDoesAFormerThatReturnsInItsPlace`, and `LogKeeperTest.oneThatHasHadItsTurnCanTakeAnother`. All failed without the fix.
+The node's other partitions go on, so the kept entries are carried forward again and again. Carrying only where it frees half would let the log take two thirds of the disk. Beyond its share it therefore carries where that frees a quarter, which writes up to three bytes for each new one.
+
+Trimming on a disk that is really full was weighed, since such a node otherwise waits for an operator to make room. It would have kept the loss for that case, and a wait is the lesser harm.
+
+**Test.** `StandInsInTurnTest.oneThatReturnsLateKeepsItsLog` and `soDoesAFormerThatReturnsInItsPlace`, and `LogKeeperTest.oneThatHasHadItsTurnCanTakeAnother`. `StandInsInTurnTest.alsoIfTheLastNodeIsShortOfRoom` and `aLastNodeWithoutRoomRefusesWritesUntilASecondHasTheState` are for the bound. All failed without the fix.

@@ -224,6 +224,11 @@ public record Config(
     return alone() || (completeMembers() < members.size() && !areTwoCopies(members, filling));
   }
 
+  /** Whether a stand-in or a former that has been away may need any entry to catch up (rule 7). */
+  public boolean keepsAllOfItsLog() {
+    return savesOneCopy() && !alone();
+  }
+
   /** Whether a manager's machine is a member, for want of a second node. */
   public boolean hasLogKeeper() {
     // The members are in order of node, and log keepers come last.

@@ -314,6 +314,11 @@ final class LoggedPartition implements PartitionLog {
   }
 
   @Override
+  public boolean hasNoRoomToKeepMore() {
+    return keepsAll && log.keepsTooMuch();
+  }
+
+  @Override
   public void holdForReaders(long index, long cachedAfter) {
     heldAfter = index;
     heldInCacheAfter = cachedAfter;

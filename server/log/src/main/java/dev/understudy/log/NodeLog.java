@@ -127,6 +127,9 @@ public interface NodeLog {
   /** Says how much the disk has left. The log keeps to about half as much, if it can. */
   void fitBeside(long freeBytes);
 
+  /** Whether the partitions that {@link PartitionLog#keepAll keep all} took more than that. */
+  boolean keepsTooMuch();
+
   void listen(Listener listener);
 
   /** Hears from the log. */

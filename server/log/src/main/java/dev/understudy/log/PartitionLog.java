@@ -120,11 +120,11 @@ public interface PartitionLog {
    */
   void retainAfter(long index);
 
-  /**
-   * Asks to drop no entry at all, even beyond the log's size limit. It is honoured while the log
-   * takes no more than its share of the disk.
-   */
+  /** Has it drop no entry at all, even beyond the log's size limit or on a full disk. */
   void keepAll(boolean isWanted);
+
+  /** Whether it keeps all, and must not grow since the log {@link NodeLog#keepsTooMuch}. */
+  boolean hasNoRoomToKeepMore();
 
   /**
    * As {@link #retainAfter}, for readers from outside the cluster. The entries after the second

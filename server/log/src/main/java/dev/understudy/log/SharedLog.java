@@ -325,6 +325,11 @@ public final class SharedLog implements NodeLog {
   }
 
   @Override
+  public boolean keepsTooMuch() {
+    return trimmer.keepsTooMuch();
+  }
+
+  @Override
   public long sizeBytes() {
     return segments.sizeBytes();
   }

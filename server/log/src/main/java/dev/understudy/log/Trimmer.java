@@ -46,6 +46,9 @@ final class Trimmer {
   /** The log's share of the disk. */
   private long roomBytes = Long.MAX_VALUE;
 
+  /** Whether the partitions that keep all took more than that, when it was last given. */
+  private boolean keepsTooMuch;
+
   private @Nullable Timer timer;
   private boolean soon;
   private boolean reviewing;
@@ -99,12 +102,24 @@ final class Trimmer {
 
   void limitTo(long bytes) {
     roomBytes = bytes;
+    keepsTooMuch = log.segments.liveBytes() > bytes && keptBytes() > bytes;
     settings = given.within(bytes);
     log.segments.limitRetiredTo(bytes / RETIRED_SHARE);
     if (settings.limitBytes() < given.limitBytes() && isOverLimit()) {
       log.segments.keepNoSurplus();
       reviewSoon();
     }
+  }
+
+  private long keptBytes() {
+    return log.all().stream()
+        .filter(partition -> partition.keepsAll && partition.hasEntries())
+        .mapToLong(partition -> partition.sections().bytes())
+        .sum();
+  }
+
+  boolean keepsTooMuch() {
+    return keepsTooMuch;
   }
 
   long limitBytes() {
@@ -175,7 +190,7 @@ final class Trimmer {
 
   /** The entries after this index must stay. */
   private long floor(LoggedPartition partition) {
-    if (partition.keepsAll && log.segments.liveBytes() <= roomBytes) {
+    if (partition.keepsAll) {
       return partition.baseIndex();
     }
     return keepsNothingForOthers ? partition.checkpointedIndex() : partition.unneededIndex();
@@ -341,8 +356,9 @@ final class Trimmer {
       // What is carried takes its room twice before the segment goes.
       boolean farOver = size + neededBytes > settings.limitBytes() / 8 * 9;
       // Some partitions cannot checkpoint, such as those that wait for a copy. Carrying them is
-      // worthwhile as long as it frees more than it writes.
-      boolean forced = isOverLimit() && neededBytes < size / 2;
+      // worthwhile as long as it frees more than it writes, or a third as much once the disk is
+      // short.
+      boolean forced = isOverLimit() && neededBytes < (size > roomBytes ? size / 4 * 3 : size / 2);
       int asksBeforeCarrying = !forced ? Integer.MAX_VALUE : farOver ? 0 : ASKS_BEFORE_CARRYING;
       int atOnce = Math.max(LEAST_CHECKPOINTS, holders / (holders > MANY_PARTITIONS ? 8 : 16));
       slicedWalk.through(

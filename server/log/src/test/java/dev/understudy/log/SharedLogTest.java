@@ -139,7 +139,7 @@ class SharedLogTest {
   }
 
   @Test
-  void oneThatKeepsAllIsCarriedForwardWhileTheDiskHasRoom() {
+  void oneThatKeepsAllIsCarriedForwardEvenIfTheDiskHasNoRoom() {
     host.partition(1).keepAll(true);
     load(1, 10);
     host.partition(1).checkpointed(200);
@@ -150,7 +150,14 @@ class SharedLogTest {
 
     host.log().fitBeside(0);
     load(0, 2000);
-    assertEquals(200, host.partition(1).baseIndex());
+    assertEquals(200, host.verify(1));
+    assertEquals(0, host.partition(1).baseIndex());
+    assertFalse(host.partition(1).hasNoRoomToKeepMore());
+
+    load(1, 2000);
+    host.log().fitBeside(0);
+    assertTrue(host.partition(1).hasNoRoomToKeepMore());
+    assertFalse(host.partition(0).hasNoRoomToKeepMore());
   }
 
   @Test

@@ -73,6 +73,7 @@ public final class SpaceGauge {
     }
     loops = loopsOnDisk;
     boolean couldLearn = hasRoomToLearn(0);
+    boolean keptTooMuch = log.keepsTooMuch();
     Space now = env.disk().space();
     space = now;
     Room before = room;
@@ -99,7 +100,7 @@ public final class SpaceGauge {
           "%s: less than its reserve of %d MB is free. Add nodes, delete data or enlarge it"
               .formatted(ALARM, reserveBytes / 1_000_000));
     }
-    return room != before || couldLearn != hasRoomToLearn(0);
+    return room != before || couldLearn != hasRoomToLearn(0) || keptTooMuch != log.keepsTooMuch();
   }
 
   private Room roomWith(long freeBytes, int level) {
@@ -170,6 +171,7 @@ public final class SpaceGauge {
         Math.max(1, besideLog + onlyInLog + (space.freeBytes() - reserveBytes) / loops),
         (long) (scale * weight) + onlyInLog,
         counted.size(),
-        largest);
+        largest,
+        log.keepsTooMuch());
   }
 }

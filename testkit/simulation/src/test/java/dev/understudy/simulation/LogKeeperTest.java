@@ -276,9 +276,9 @@ class LogKeeperTest {
             1, "memory", "2KB", "settings.log_bytes", "8KB", "fleet.ballast", "20GB")) {
       int former = leaveOneNode(story).get(0);
       int last = story.primary();
-      // The log that it would keep for the former outgrows its share of this disk.
-      story.node(last).drive().resize(300_000);
+      story.client.append("soon to be damaged");
       turnTheLogOver(story);
+      story.damage(last, "soon to be damaged");
       story.start(former);
       story.await(() -> story.world.coverage().counts().containsKey("a replica shelves its state"));
       story.run(ofSeconds(5));

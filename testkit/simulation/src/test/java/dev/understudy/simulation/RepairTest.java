@@ -65,14 +65,15 @@ class RepairTest {
   /** Only then can a former not catch up from the primary's log. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
-  void alsoIfThePrimaryHasHadToTrimItsLog(long seed) {
+  void alsoIfThePrimarysLogIsDamaged(long seed) {
     List<String> saved = new ArrayList<>();
     List<String> left =
         bodiesAfterTheFormersReturn(
             seed,
             story -> {
-              story.runOutOfRoom();
+              story.client.append("after the damage");
               saved.addAll(story.client.bodies());
+              story.damage(story.primary(), "x".repeat(500));
             });
 
     assertTrue(saved.size() > WRITES + 1);

@@ -86,13 +86,13 @@ class ShelvedStateTest {
   @ParameterizedTest
   @ValueSource(strings = {"memory", "disk"})
   void theCopyTakesThePlaceOfWhatWasShelvedEachTime(String store) {
-    try (Story story = smallLog(store, 2, "1MB")) {
+    // Only a node that goes on alone trims what the former has missed.
+    try (Story story = Story.withoutLogKeepers(1, settings(store, 2, "1MB"))) {
       int first = story.primary();
       int former = story.backups().get(0);
       saveOnAll(story);
       for (int copies = 1; copies <= 2; copies++) {
         leaveBehind(story, former);
-        story.runOutOfRoom();
         story.start(former);
         story.awaitWhole(2);
         assertEquals(copies, story.count(copyReceived()));

@@ -1,9 +1,10 @@
 package dev.understudy.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 
 import dev.understudy.emulator.Machine;
-import dev.understudy.marks.ExpectedToFail;
+import dev.understudy.manager.serve.StatusView;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,28 +53,65 @@ class StandInsInTurnTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the last node trims its log, and the stand-in begins a new one",
-      with = "still waiting",
-      at = "assertAllSurviveThePrimary")
   void alsoIfTheLastNodeIsShortOfRoom() {
     try (Story story = withShortLog()) {
       story.node(story.primary()).drive().resize(260_000);
-      int former = haveAStandInReturnLate(story, false);
-      story.leaveTheModel();
+      int former = story.backups().get(0);
+      int standIn = haveAStandInLeave(story);
+      writeUntilOneWaits(story);
+      story.start(standIn);
+      story.run(Duration.ofSeconds(5));
       assertAllSurviveThePrimary(story, former);
     }
+  }
+
+  @Test
+  void aLastNodeWithoutRoomRefusesWritesUntilASecondHasTheState() {
+    try (Story story = withShortLog()) {
+      story.node(story.primary()).drive().resize(260_000);
+      int former = story.backups().get(0);
+      haveAStandInLeave(story);
+      StoryClient.Pending write = writeUntilOneWaits(story);
+      new StoryOperator(story)
+          .awaitAdvice("1 partitions refuse writes: " + StatusView.LAST_LOG_IS_FULL);
+      story.run(Duration.ofSeconds(20));
+      assertNull(write.outcome);
+      long saved = new StoryClient(story).bodies().size();
+
+      story.start(former);
+
+      assertEquals(saved + 1, write.result());
+    }
+  }
+
+  /** Gives the last. It gives up on that once more is written than the disk could hold. */
+  private static StoryClient.Pending writeUntilOneWaits(Story story) {
+    StoryClient writer = new StoryClient(story);
+    writer.append("beside a log keeper");
+    StoryClient.Pending write;
+    int sent = 0;
+    do {
+      write = writer.sendAppend("x".repeat(1000));
+      story.run(Duration.ofMillis(100));
+    } while (++sent < 150 && write.outcome != null);
+    return write;
+  }
+
+  /** Gives it. The former with the state has left before. */
+  private static int haveAStandInLeave(Story story) {
+    story.client.append("on both members");
+    story.stop(story.backups().get(0), Machine::kill);
+    story.client.append("on the stand-in");
+    int standIn = story.standIn();
+    story.stop(standIn, Machine::kill);
+    return standIn;
   }
 
   /** Gives the former with the state, which is still away. */
   private static int haveAStandInReturnLate(Story story, boolean restartsThePrimary) {
     int primary = story.primary();
     int former = story.backups().get(0);
-    story.client.append("on both members");
-    story.stop(former, Machine::kill);
-    story.client.append("on the stand-in");
-    int standIn = story.standIn();
-    story.stop(standIn, Machine::kill);
+    int standIn = haveAStandInLeave(story);
     LogKeeperTest.turnTheLogOver(story);
     if (restartsThePrimary) {
       story.stop(primary, Machine::kill);

@@ -185,7 +185,7 @@ final class Story implements AutoCloseable {
     stop(node, machine -> machine.rollback(image));
   }
 
-  /** Has a write find the primary's disk full for a moment, so that it keeps no log for others. */
+  /** Has a write find the primary's disk full for a moment. */
   void runOutOfRoom() {
     Drive drive = node(primary()).drive();
     drive.fill(true);

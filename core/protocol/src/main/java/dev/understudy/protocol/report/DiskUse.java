@@ -11,6 +11,7 @@ import java.util.List;
  * @param stateBytes what they take now, without what those that have left still occupy
  * @param states how many they are
  * @param largest those of them that are far above the usual size
+ * @param keepsTooMuchLog whether partitions whose only state is here refuse writes for lack of room
  */
 public record DiskUse(
     Room room,
@@ -20,7 +21,8 @@ public record DiskUse(
     long capacityBytes,
     long stateBytes,
     int states,
-    List<Size> largest) {
+    List<Size> largest,
+    boolean keepsTooMuchLog) {
   /**
    * Whether a replica may copy or catch up, which adds what its partition has grown by. That may
    * use half of the reserve, so that a member can return to a cluster that is nearly full.

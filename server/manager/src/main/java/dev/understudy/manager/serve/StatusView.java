@@ -28,6 +28,7 @@ import dev.understudy.protocol.operations.OperatorMessage.ManagerStatus;
 import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
 import dev.understudy.protocol.operations.OperatorMessage.PartitionStatus;
 import dev.understudy.protocol.operations.OperatorMessage.RackStatus;
+import dev.understudy.protocol.report.DiskUse;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.raft.Raft;
 import dev.understudy.raft.Seat;
@@ -57,6 +58,8 @@ public final class StatusView {
       "its state is on one disk, and a stand-in logs its writes";
   public static final String KEPT_LOG_IS_FULL =
       "the log that a manager keeps in place of a second node is full";
+  public static final String LAST_LOG_IS_FULL =
+      "the last node with the state has no room to keep more log for the others";
   public static final String REPLICAS_MISSING = " of its replicas missing";
 
   private static final String MANAGERS_STAND_STILL =
@@ -295,6 +298,15 @@ public final class StatusView {
             .anyMatch(each -> each.isLogKeeper() && LogKeepers.isFull(fleet.view(each.node())));
   }
 
+  private boolean hasFullLastNode(Config config) {
+    if (fleet == null || !config.keepsAllOfItsLog() || config.primary().equals(Member.NOBODY)) {
+      return false;
+    }
+    ReportMessage.Report report = fleet.view(config.primary().node()).report();
+    DiskUse disk = report == null ? null : report.disk();
+    return disk != null && disk.keepsTooMuchLog();
+  }
+
   private List<String> warningsOfOneCopy(List<Config> unsettled) {
     List<String> warnings = new ArrayList<>();
     BiConsumer<Predicate<Config>, String> count =
@@ -308,13 +320,15 @@ public final class StatusView {
         this::hasFullLogKeeper,
         "refuse writes: " + KEPT_LOG_IS_FULL + ". Start or add a node, or raise kept_log_bytes");
     count.accept(
+        this::hasFullLastNode,
+        "refuse writes: " + LAST_LOG_IS_FULL + ". Start or add a node, or enlarge that disk");
+    count.accept(
         config -> planner != null && planner.logKeepers().isAwaitedBy(config),
         "have writes that wait for a second disk: another node, or a manager that is on another"
             + " host than their primary and can dial it");
     count.accept(config -> config.solo() == Config.Solo.TAKEN, "save writes on ONE disk");
     count.accept(
-        config -> !config.alone() && config.savesOneCopy(),
-        "have their state on ONE disk, and a stand-in logs their writes");
+        Config::keepsAllOfItsLog, "have their state on ONE disk, and a stand-in logs their writes");
     return warnings;
   }
 
@@ -388,6 +402,8 @@ public final class StatusView {
       return "writes wait until a second machine has its state";
     } else if (hasFullLogKeeper(config)) {
       return "writes are refused: " + KEPT_LOG_IS_FULL;
+    } else if (hasFullLastNode(config)) {
+      return "writes are refused: " + LAST_LOG_IS_FULL;
     } else if (missing <= 0) {
       return "";
     }

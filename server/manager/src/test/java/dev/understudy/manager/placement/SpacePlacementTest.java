@@ -33,7 +33,8 @@ class SpacePlacementTest {
     long bytes = 1000L * held(node);
     fleet.placement.setDisk(
         node,
-        new DiskUse(Room.ENOUGH, bytes, 0, 0, 1000L * roomForReplicas, bytes, held(node), largest));
+        new DiskUse(
+            Room.ENOUGH, bytes, 0, 0, 1000L * roomForReplicas, bytes, held(node), largest, false));
   }
 
   @Test
@@ -81,7 +82,8 @@ class SpacePlacementTest {
       for (int node = 0; node < NODES; node++) {
         long bytes = (700 + 12L * ((step + node) % NODES)) * held(node);
         fleet.placement.setDisk(
-            node, new DiskUse(Room.ENOUGH, bytes, 0, 0, 90_000, bytes, held(node), List.of()));
+            node,
+            new DiskUse(Room.ENOUGH, bytes, 0, 0, 90_000, bytes, held(node), List.of(), false));
       }
       fleet.settle();
     }

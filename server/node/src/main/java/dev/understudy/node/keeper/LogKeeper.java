@@ -148,7 +148,7 @@ public final class LogKeeper implements Managers.Listener, NodeLog.Listener {
     long freeBytes = Math.max(0, roomBytes - usedBytes);
     long mostBytes = Math.min(options.limitBytes(), Math.max(0, roomBytes - RESERVE_BYTES) / 2);
     Room room = usedBytes < mostBytes ? Room.ENOUGH : Room.FULL;
-    return new DiskUse(room, usedBytes, freeBytes, 0, mostBytes, 0, 0, List.of());
+    return new DiskUse(room, usedBytes, freeBytes, 0, mostBytes, 0, 0, List.of(), false);
   }
 
   private void measureSpace() {

@@ -191,7 +191,10 @@ public final class Primary implements ReplicaRole {
   }
 
   public boolean canTakeWrites() {
-    return !replica.node.saturated && !followers.anySaturated() && !wouldFillALog();
+    return !replica.node.saturated
+        && !followers.anySaturated()
+        && !wouldFillALog()
+        && !replica.log.hasNoRoomToKeepMore();
   }
 
   /** A damaged state may never give the copy that would let a follower trim its log. */

@@ -258,7 +258,7 @@ public final class Replica extends Warmable {
    * returns would have to give that log up if it could not catch up from this one (rule 7).
    */
   private static void keepEntriesForStandIns(PartitionLog log, @Nullable Config config) {
-    log.keepAll(config != null && config.savesOneCopy() && !config.alone());
+    log.keepAll(config != null && config.keepsAllOfItsLog());
   }
 
   /** The same at a start, when the log may be trimmed before any manager has been heard. */
