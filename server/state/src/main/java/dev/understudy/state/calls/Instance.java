@@ -191,9 +191,14 @@ final class Instance {
 
   Marks marks() {
     if (marks == null) {
-      marks = new Marks();
+      marks = new Marks(this::partitionsInUse);
     }
     return marks;
+  }
+
+  /** The loop may be changing it, and either value will do. */
+  private int partitionsInUse() {
+    return shared.running.size();
   }
 
   HeapMachine heap() {
@@ -212,7 +217,7 @@ final class Instance {
       return new HeapMachine(versions, store, CallRows::new);
     }
     return service.hasKeyState()
-        ? new KeyMachine(service, store, CallRows::new)
+        ? new KeyMachine(service, store, CallRows::new, this::partitionsInUse)
         : service.open(store);
   }
 

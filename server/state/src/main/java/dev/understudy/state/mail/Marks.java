@@ -1,5 +1,6 @@
 package dev.understudy.state.mail;
 
+import java.util.function.IntSupplier;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.rows.OverdueCounts;
 import dev.understudy.service.rows.SystemGroups;
@@ -23,12 +24,25 @@ public final class Marks {
 
   private static final int MOST_KNOWN = 512;
 
+  /** What all partitions in use on a worker share, if they are many. */
+  private static final int MOST_KNOWN_ON_A_WORKER = 80 * MOST_KNOWN;
+
+  private final IntSupplier partitionsInUse;
+
   /** Reading one back would mean searching the writes that are not yet applied. */
   private final Map<Integer, Stamp> known = new HashMap<>(0);
 
   private int unsavedSource = -1;
   private @Nullable TermEnds unsavedEnds;
   private boolean noneIsPutOff;
+
+  public Marks() {
+    this(() -> 1);
+  }
+
+  public Marks(IntSupplier partitionsInUse) {
+    this.partitionsInUse = partitionsInUse;
+  }
 
   /** Whether a message may have to queue behind another. No call makes that true by itself. */
   public boolean isAnyPutOff(SystemRows store) {
@@ -67,7 +81,8 @@ public final class Marks {
     } else if (notesTerms && !stamp.hasTermOf(mark)) {
       unsavedEnds = endsOf(store, source, mark).with(mark, stamp);
     }
-    if (known.size() == MOST_KNOWN) {
+    if (known.size() >= MOST_KNOWN
+ || (long) known.size() * partitionsInUse.getAsInt() >= MOST_KNOWN_ON_A_WORKER) {
       known.clear();
     }
     known.put(source, raised);

@@ -1,5 +1,6 @@
 package dev.understudy.state.saved;
 
+import java.util.function.IntSupplier;
 import dev.understudy.api.Rows;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
@@ -23,6 +24,9 @@ public final class KeyMachine implements StateMachine {
   /** Counts saved bytes, so the instances take some ten times as much of the heap. */
   private static final int CACHE_BYTES = 128 << 10;
 
+  /** What all partitions in use on a worker share, if they are many. */
+  private static final int WORKER_CACHE_BYTES = 80 * CACHE_BYTES;
+
   private static final int INSTANCE_BYTES = 64;
   private static final byte FORMAT = 1;
   private static final byte[] ROW = {};
@@ -30,6 +34,7 @@ public final class KeyMachine implements StateMachine {
   private final Service code;
   private final GuardedStore store;
   private final Groups groups;
+  private final IntSupplier partitionsInUse;
 
   /** By group, the least recently used first. */
   private final Map<ByteBuffer, Loaded> cache = new LinkedHashMap<>(0, 0.75f, true);
@@ -51,7 +56,8 @@ public final class KeyMachine implements StateMachine {
   }
 
   /** It must not be used after one of its methods has thrown. */
-  public KeyMachine(Service code, GuardedStore store, Groups groups) {
+  public KeyMachine(Service code, GuardedStore store, Groups groups, IntSupplier partitionsInUse) {
+    this.partitionsInUse = partitionsInUse;
     this.code = code;
     this.store = store;
     this.groups = groups;
@@ -135,7 +141,9 @@ public final class KeyMachine implements StateMachine {
   private void remember(Loaded loaded) {
     Loaded replaced = cache.put(ByteBuffer.wrap(loaded.group), loaded);
     cachedBytes += loaded.weightBytes() - (replaced == null ? 0 : replaced.weightBytes());
-    while (cachedBytes > CACHE_BYTES && cache.size() > 1) {
+    int shareBytes = WORKER_CACHE_BYTES / Math.max(1, partitionsInUse.getAsInt());
+    // The latest may exceed the usual limit, but not the share of one among thousands.
+    while (cachedBytes > shareBytes || (cachedBytes > CACHE_BYTES && cache.size() > 1)) {
       Iterator<Loaded> oldest = cache.values().iterator();
       cachedBytes -= oldest.next().weightBytes();
       oldest.remove();

@@ -21,7 +21,7 @@ public final class Backup implements ReplicaRole {
   private static final long SLOW_FETCH_NANOS = 250_000_000L;
 
   /** A replica further behind with applying would be slow to take over. */
-  private static final long FIT_LAG_ENTRIES = 2_000;
+  private static final long FIT_LAG_BYTES = 1 << 20;
 
   public final Link link;
   private final Replica replica;
@@ -258,8 +258,16 @@ public final class Backup implements ReplicaRole {
   }
 
   private boolean hasCaughtUp() {
-    return replica.commitIndex() - replica.state.appliedIndex() < FIT_LAG_ENTRIES
-        && !replica.isReplaying();
+    long bytes = 0;
+    for (long index = replica.state.appliedIndex(); index < replica.commitIndex(); ) {
+      Entries run = log.cached(index + 1);
+      if (run == null || bytes >= FIT_LAG_BYTES) {
+        return false;
+      }
+      bytes += run.bytes().length;
+      index = run.lastIndex();
+    }
+    return !replica.isReplaying();
   }
 
   void withdraw() {

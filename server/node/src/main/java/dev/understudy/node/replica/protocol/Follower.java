@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** A primary's side of its attachment to one other replica: how far it is, and what to send it. */
 public final class Follower {
   /** A learner that falls this far behind is fed in batches, so that it holds up nobody. */
-  private static final long MAX_UNACKED_ENTRIES = 16_384;
+  private static final long MAX_UNACKED_BYTES = 16 << 20;
 
   private static final long MAX_BACKLOG_BYTES = 8 << 20;
 
@@ -71,6 +71,9 @@ public final class Follower {
   private @Nullable EntryId presumedEnd;
 
   private long ackedIndex = -1;
+
+  /** An estimate, which takes the entries that were sent to be of one size. */
+  private long unackedBytes;
   private Fitness fitness = Fitness.DAMAGED;
   private boolean behindCommits;
   private long liveAtIndex;
@@ -285,6 +288,7 @@ public final class Follower {
     presumedEnd = null;
     opened = null;
     ackedIndex = -1;
+    unackedBytes = 0;
     congestion.onDetached();
     fitness = Fitness.DAMAGED;
     commitNoticeDue = false;
@@ -411,7 +415,7 @@ public final class Follower {
     if (ackedIndex == nextIndex - 1) {
       noteProgress();
     } else if (!isRequired()
-        && (nextIndex - ackedIndex > MAX_UNACKED_ENTRIES
+        && (unackedBytes > MAX_UNACKED_BYTES
             || link.backlogBytes() > MAX_BACKLOG_BYTES
             || givesWay())) {
       replica.node.parts.env().reached("learner falls behind");
@@ -428,7 +432,10 @@ public final class Follower {
     }
     noteProgress();
     skipsBacklog = false;
+    long unacked = nextIndex - 1 - ackedIndex;
     ackedIndex = Math.min(ack.index(), nextIndex - 1);
+    long left = nextIndex - 1 - ackedIndex;
+    unackedBytes = left < unacked ? unackedBytes / unacked * left : left == 0 ? 0 : unackedBytes;
     // The collector rescans an old object after any store of a reference, even the same one.
     if (fitness != ack.fitness()) {
       fitness = ack.fitness();
@@ -472,6 +479,7 @@ public final class Follower {
   public void send(Entries entries) {
     sentCommitIndex = replica.commitIndex();
     nextIndex = entries.lastIndex() + 1;
+    unackedBytes += entries.bytes().length;
     link.send(new PeerMessage.Prepare(replica.partition, sentCommitIndex, entries));
   }
 

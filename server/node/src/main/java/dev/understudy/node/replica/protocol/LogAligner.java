@@ -120,7 +120,7 @@ public final class LogAligner {
 
   /** Fetches the state from another replica, unless it is here or on its way. */
   public void ensureState() {
-    if (!state.exists() && log.baseIndex() == 0) {
+    if (!state.exists() && log.baseIndex() == 0 && !holdsMoreThanItsLog()) {
       // The log is the whole history, and the only other copy may be gone before it has been sent.
       boolean wasShelved = state.recoverableEnd() != null;
       state.startEmpty();
@@ -134,6 +134,11 @@ public final class LogAligner {
       setCopy(Copy.ON_ITS_WAY);
       fetchCopy(log.baseIndex());
     }
+  }
+
+  /** A stream's shelved state may, although it needs its log from the start. A copy replaces it. */
+  private boolean holdsMoreThanItsLog() {
+    return replica.config().stream() != null && state.recoverableEnd() != null && !state.isInLog();
   }
 
   private void fetchCopy(long minIndex) {
