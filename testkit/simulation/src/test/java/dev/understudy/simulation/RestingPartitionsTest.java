@@ -11,6 +11,7 @@ import dev.understudy.service.consumers.ConsumerMessage.Kind;
 import dev.understudy.service.consumers.GroupCommand.Start;
 import dev.understudy.service.consumers.GroupSettings;
 import dev.understudy.simulation.Bell.Ring;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -72,6 +73,21 @@ class RestingPartitionsTest {
   }
 
   @Test
+  void aPartitionThatIsCalledDuringATakeoverFindsItsTimers() {
+    BoundService service = Services.bind(Bell.InAStore.class);
+    try (HeapRig rig = HeapRig.inStreams(service, PARTITIONS)) {
+      List<Object> setMillis = forEachKey(rig, key -> rig.send("set", key, "late", 20_000L));
+
+      // The backups have yet to hear of the last commit.
+      rig.nodes.get(0).kill();
+      KEYS.forEach(key -> rig.send("now", key));
+      rig.run(25);
+
+      assertRangOnTime(rig, setMillis, 20_000);
+    }
+  }
+
+  @Test
   void messagesLeaveAndReachPartitionsThatHaveRested() {
     try (HeapRig rig = HeapRig.inStreams(Services.bind(Post.InAStore.class), PARTITIONS)) {
       rig.call("send", "ann", KEYS, "first");
@@ -89,8 +105,6 @@ class RestingPartitionsTest {
   @Test
   void aRetryIsKnownAfterARest() {
     try (HeapRig rig = HeapRig.inStreams(Services.bind(Bell.InAStore.class), PARTITIONS)) {
-      // The partition's time must not count from the start of the term again.
-      rig.run(120);
       var id = rig.newId();
       Object first = rig.await(rig.send(id, "cancel", "ann", "none"));
       rig.run(IDLE_SECONDS);
@@ -120,7 +134,7 @@ class RestingPartitionsTest {
       assertEquals(1, rig.status().laterCalls().groups().size());
 
       forEachKey(rig, key -> rig.send("tell", key, "second", 1));
-      rig.run(1);
+      rig.world.runFor(Duration.ofMillis(120));
 
       KEYS.forEach(key -> assertEquals(2, consumer.valuesOf(key).size()));
     }

@@ -20,7 +20,12 @@ class StreamsTest {
   private static final List<String> USERS = IntStream.range(0, 40).mapToObj(n -> "u" + n).toList();
 
   private static Story story() {
-    return Story.withSmallLog(1, "disk", "2KB", "fleet.partitions", 60, "settings.streams", 3);
+    return story("settings.workers", 1);
+  }
+
+  private static Story story(String key, Object value) {
+    return Story.withSmallLog(
+        1, "disk", "2KB", "fleet.partitions", 60, "settings.streams", 3, key, value);
   }
 
   /** An append gives the message's number, which shows that all earlier ones are there once. */
@@ -96,6 +101,18 @@ class StreamsTest {
         NODES.forEach(story::start);
       }
       appendToAll(story, 4);
+    }
+  }
+
+  @Test
+  void aWriteThatMeetsATakeoverRunsBehindEarlierTerms() {
+    try (Story story = story("fleet.disk_sync", "50ms")) {
+      appendToAll(story, 1);
+
+      // The backups have yet to hear of the last commit.
+      story.stop(story.primary(), Machine::kill);
+
+      appendToAll(story, 2);
     }
   }
 

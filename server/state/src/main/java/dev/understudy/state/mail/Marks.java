@@ -1,6 +1,5 @@
 package dev.understudy.state.mail;
 
-import java.util.function.IntSupplier;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.rows.OverdueCounts;
 import dev.understudy.service.rows.SystemGroups;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +82,7 @@ public final class Marks {
       unsavedEnds = endsOf(store, source, mark).with(mark, stamp);
     }
     if (known.size() >= MOST_KNOWN
- || (long) known.size() * partitionsInUse.getAsInt() >= MOST_KNOWN_ON_A_WORKER) {
+        || (long) known.size() * partitionsInUse.getAsInt() >= MOST_KNOWN_ON_A_WORKER) {
       known.clear();
     }
     known.put(source, raised);

@@ -1,6 +1,5 @@
 package dev.understudy.state.saved;
 
-import java.util.function.IntSupplier;
 import dev.understudy.api.Rows;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
@@ -15,6 +14,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One partition of a {@code KeyState} service: a row for each key, and the latest instances. */

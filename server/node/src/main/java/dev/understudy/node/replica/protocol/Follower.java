@@ -74,6 +74,7 @@ public final class Follower {
 
   /** An estimate, which takes the entries that were sent to be of one size. */
   private long unackedBytes;
+
   private Fitness fitness = Fitness.DAMAGED;
   private boolean behindCommits;
   private long liveAtIndex;
