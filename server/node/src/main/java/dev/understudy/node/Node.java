@@ -301,7 +301,9 @@ public final class Node {
     /** Where a partition never had a second machine, every stop would raise the alarm. */
     private boolean isLastCopy(int partition) {
       Config config = replicas == null ? storedConfigOf(partition) : replicas.configOf(partition);
-      if (config == null || config.solo() == Config.Solo.PLANNED) {
+      if (config == null
+          || config.solo() == Config.Solo.PLANNED
+          || StoredConfig.hasEnded(log.partition(partition).note())) {
         return false;
       }
       int machine = NodeIds.machine(options.node());
@@ -361,6 +363,18 @@ public final class Node {
     public void onResume(int partition) {
       if (replicas != null) {
         replicas.resume(partition);
+      }
+    }
+
+    @Override
+    public ReportMessage.@Nullable Loads loads() {
+      return replicas == null ? null : replicas.host.ledLoads.weigh();
+    }
+
+    @Override
+    public void onEnd(ReportMessage.End wish) {
+      if (replicas != null) {
+        replicas.host.ledLoads.end(wish);
       }
     }
 

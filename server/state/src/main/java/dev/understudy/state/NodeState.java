@@ -29,8 +29,9 @@ public interface NodeState {
   PartitionState partition(int partition);
 
   /**
-   * Says that a number is a stream's, before its state is first used in a boot. {@link #partition}
-   * then gives the state that applies its log, and the listener hears of it under that number.
+   * Says that those partitions go by that number from now on: a stream's, or a lone partition's
+   * own. {@link #partition} then gives the state that applies its log, and the listener hears of it
+   * under that number.
    */
   default void onStream(int stream, PartitionRanges partitions) {
     throw new IllegalStateException("this store cannot hold stream " + stream);
@@ -39,6 +40,10 @@ public interface NodeState {
   /** A partition of such a stream. It is of use until the stream's state is replaced or ends. */
   default PartitionCalls.InStream inStream(int partition) {
     throw new IllegalStateException("partition " + partition + " is in no stream here");
+  }
+
+  default Regrouper regrouper() {
+    return Regrouper.NONE;
   }
 
   /** Forgets a partition. A later one of that number starts empty. */

@@ -3,11 +3,11 @@ package dev.understudy.state;
 import dev.understudy.env.Environment;
 import dev.understudy.env.SlicedWalk;
 import dev.understudy.log.NodeLog;
+import dev.understudy.protocol.Config;
 import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.Role;
-import dev.understudy.protocol.StoredConfig;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.NamedService;
 import dev.understudy.service.Service;
@@ -33,6 +33,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
@@ -65,6 +66,10 @@ public final class NodeStates implements NodeState {
   private final BlockedKeys blockedKeys;
   private final Switchboard switchboard;
   private final Holdbacks holdbacks = new Holdbacks();
+
+  /** Null with the memory store. */
+  private final @Nullable RegroupedStates regrouped;
+
   private final List<Listener> listeners = new ArrayList<>(1);
 
   /** The cluster that the states found at the start name, or 0. */
@@ -139,6 +144,10 @@ public final class NodeStates implements NodeState {
     engine =
         store == null ? new MemoryEngine(host) : new StreamEngine(new RunEngine(host, store), log);
 
+    regrouped =
+        engine instanceof StreamEngine streams
+            ? new RegroupedStates(this, streams, partitions)
+            : null;
     ReplicaSizes census =
         new ReplicaSizes(new SlicedWalk(env), partitions, settings.ballastBytes());
     space = new SpaceGauge(env, log, engine, () -> census.sizes(copies()));
@@ -168,17 +177,24 @@ public final class NodeStates implements NodeState {
     TreeSet<Integer> all = new TreeSet<>(found.keySet());
     all.addAll(log.partitions());
 
+    List<Config> streams = regrouped == null ? List.of() : regrouped.onOpened(found.keySet());
+    found.forEach(
+        (number, position) -> partitions.put(number, new PartitionHandle(this, number, position)));
     for (int partition : all) {
-      byte[] note = log.partition(partition).note();
-      if (StoredConfig.isOfStream(note)) {
-        onStream(partition, StoredConfig.fromBytes(note).config().partitions());
+      PartitionHandle handle = partitions.get(partition);
+      if (handle == null) {
+        boolean isHeld = regrouped != null && !regrouped.remnantsOf(partition).isEmpty();
+        handle = new PartitionHandle(this, partition, isHeld ? null : Position.EMPTY);
+        partitions.put(partition, handle);
       }
-      PartitionHandle handle =
-          new PartitionHandle(this, partition, found.getOrDefault(partition, Position.EMPTY));
-      partitions.put(partition, handle);
-      handle.reconcile();
-      engine.tellKnownDamage(partition);
+      if (handle.hasAnyState()) {
+        handle.reconcile();
+      }
     }
+    if (regrouped != null && (!streams.isEmpty() || regrouped.held().findAny().isPresent())) {
+      regrouped.onReconciled(streams);
+    }
+    all.forEach(engine::tellKnownDamage);
   }
 
   @Override
@@ -192,23 +208,41 @@ public final class NodeStates implements NodeState {
 
   @Override
   public PartitionHandle partition(int partition) {
-    return partitions.computeIfAbsent(partition, p -> new PartitionHandle(this, p, Position.EMPTY));
+    PartitionHandle handle = partitions.get(partition);
+    if (handle == null) {
+      boolean isContested = regrouped != null && regrouped.isContested(partition);
+      handle = new PartitionHandle(this, partition, isContested ? null : Position.EMPTY);
+      partitions.put(partition, handle);
+    }
+    return handle;
   }
 
   @Override
   public void onStream(int stream, PartitionRanges ofStream) {
-    PartitionHandle handle = partitions.get(stream);
-    if (streams().partitionsOf(stream) == null && handle != null && handle.isAttached()) {
-      // A peer has asked for it, and was told of an empty partition.
-      handle.startEmpty();
+    streams();
+    Objects.requireNonNull(regrouped).onOwner(stream, ofStream);
+  }
+
+  @Override
+  public Regrouper regrouper() {
+    return regrouped == null ? Regrouper.NONE : regrouped;
+  }
+
+  boolean isStream(int number) {
+    return engine instanceof StreamEngine streams && streams.partitionsOf(number) != null;
+  }
+
+  /** Erases the remnants of that number's partitions. */
+  void evictFor(int number) {
+    if (regrouped != null) {
+      regrouped.evictFor(number);
     }
-    streams().onStream(stream, ofStream);
   }
 
   @Override
   public PartitionCalls.InStream inStream(int partition) {
-    int stream = streams().streamOf(partition);
-    if (stream < 0) {
+    int stream = streams().numberOf(partition);
+    if (stream == partition) {
       throw new IllegalStateException("partition " + partition + " is in no stream here");
     }
     return new StreamPartition(partition(stream), partition);
@@ -235,6 +269,7 @@ public final class NodeStates implements NodeState {
     if (handle != null) {
       handle.end();
     }
+    evictFor(partition);
   }
 
   @Override
@@ -530,8 +565,8 @@ public final class NodeStates implements NodeState {
 
     /** A backup, and a mending of rows, name a partition although it is in a stream. */
     private @Nullable PartitionHandle holderOf(int number) {
-      int stream = engine instanceof StreamEngine streams ? streams.streamOf(number) : -1;
-      return partitions.get(stream < 0 ? number : stream);
+      return partitions.get(
+          engine instanceof StreamEngine streams ? streams.numberOf(number) : number);
     }
 
     @Override
@@ -561,6 +596,7 @@ public final class NodeStates implements NodeState {
     public Import startImport(int partition, long index, long term) {
       Position position = new Position(index, term);
       PartitionRepair repair = partition(partition).partitionRepair();
+      evictFor(partition);
       return repair != null
           ? repair.startImport(position)
           : engine.startImport(

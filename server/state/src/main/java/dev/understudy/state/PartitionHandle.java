@@ -12,6 +12,7 @@ import dev.understudy.state.engine.HeapConverter;
 import dev.understudy.state.engine.HeapConverter.Converting;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.runs.RunState;
 import dev.understudy.state.streams.PartitionRepair;
 import dev.understudy.state.streams.StreamState;
 import java.util.List;
@@ -40,6 +41,8 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
 
   /** Whether a damaged state is still stored, which no call uses. */
   private boolean keptDamaged;
+
+  private Position storedOfRemnant = Position.EMPTY;
 
   /** The state takes no entries meanwhile, or it would outrun its replacement. */
   private boolean awaitsRepair;
@@ -329,6 +332,7 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
   @Override
   public void startEmpty() {
     discard();
+    node.evictFor(partition);
     durable = Position.EMPTY;
   }
 
@@ -444,6 +448,99 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
     if (exists()) {
       live().checkpoint();
     }
+  }
+
+  /** Whether it has the empty state, and nothing to apply to that. */
+  boolean isBlank() {
+    return Position.EMPTY.equals(durable)
+        && !shelved
+        && appliedIndex() == 0
+        && reachedIndex() == 0
+        && currentLog.lastIndex() == 0;
+  }
+
+  /** Also one that is shelved, or of no use. */
+  boolean hasAnyState() {
+    return durable != null || keptDamaged;
+  }
+
+  /** Whether it stores rows that are no state of this number. */
+  boolean isRemnant() {
+    return durable == null && keptDamaged;
+  }
+
+  /** As {@link #abandon}, but the rows stay open, for a recovery to take them over. */
+  void keepAsRemnant() {
+    if (durable != null) {
+      storedOfRemnant = durable;
+      live = null;
+      abandon();
+    }
+  }
+
+  /** Its partitions have passed to other numbers, so it is only a remnant from now on. */
+  void onEnded() {
+    if (shelved && recoverableEnd() != null) {
+      recover();
+    }
+    node.copies.cancel(partition);
+    endPartitionRepair();
+    awaitsRepair = false;
+    if (durable != null && node.isStream(partition)) {
+      // The engine must know that it holds its partitions, even if it has yet to apply anything.
+      live();
+    }
+  }
+
+  /** The calls that the first release logged, and its heap states, need a log of their own. */
+  boolean mayBeInherited() {
+    return durable != null
+        && foreignCall == null
+        && lastCallIndex <= durable.index()
+        && !(live() instanceof Converting)
+        && !(live() instanceof RunState lone && lone.isClosed());
+  }
+
+  /** Whether its state and its log lead to that entry, and the state holds nothing beyond it. */
+  boolean leadsTo(Position end) {
+    return exists()
+        && mayBeInherited()
+        && isInLog()
+        && reachedIndex() <= end.index()
+        && end.isIn(currentLog)
+        && currentLog.durableIndex() >= end.index()
+        && !lacksEntries();
+  }
+
+  /** The last entry that it knows to be committed, if its log goes on from its state to there. */
+  @Nullable Position committedEnd() {
+    if (!exists() || !isInLog() || reachedIndex() > currentLog.lastIndex() || lacksEntries()) {
+      return null;
+    }
+    long index = Math.max(reachedIndex(), currentLog.committedIndex());
+    return new Position(index, currentLog.termAt(index));
+  }
+
+  Position lastStored() {
+    return durable == null ? storedOfRemnant : durable;
+  }
+
+  /** Another stream has taken its partitions, but for any that are in that state. */
+  void passOn(@Nullable LiveState remainder) {
+    if (remainder == null) {
+      live = null;
+      durable = null;
+      checkpointBytes = 0;
+      close();
+    } else if (durable != null) {
+      live = remainder;
+    }
+  }
+
+  /** It has that state from its parents, whose logs make it durable. */
+  void begin(LiveState inherited, Position base) {
+    live = inherited;
+    durable = base;
   }
 
   boolean isAttached() {

@@ -359,9 +359,10 @@ public sealed interface ReportMessage {
   /**
    * What a node leads. Only one whose store can hold streams answers.
    *
+   * @param millis for how long it has counted the requests
    * @param listed its streams, and those of its lone partitions that are heavy or have stopped
    */
-  record Loads(long requestsPerSecond, long bytes, List<StreamLoad> listed)
+  record Loads(long millis, long requests, long bytes, List<StreamLoad> listed)
       implements ReportMessage {}
 
   /**

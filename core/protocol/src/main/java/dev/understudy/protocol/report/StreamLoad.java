@@ -5,7 +5,6 @@ import java.util.List;
 /**
  * What a stream, or a lone partition, takes at its primary.
  *
- * @param requests those of the last so many milliseconds
  * @param lost its partitions of which no member has a sound state
  */
-public record StreamLoad(int number, long requests, long millis, long bytes, List<Integer> lost) {}
+public record StreamLoad(int number, long requests, long bytes, List<Integer> lost) {}

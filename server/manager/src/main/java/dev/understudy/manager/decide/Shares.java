@@ -55,9 +55,22 @@ final class Shares {
   /** Those parents are to end, and each set of their partitions is to become a stream. */
   record Wish(List<Config> parents, List<PartitionRanges> children) {}
 
-  private record Led(Member life, ReportMessage.Loads totals, Map<Integer, Seen> streams) {}
+  private record Led(Member life, Seen all, Map<Integer, Seen> streams) {}
 
-  private record Seen(Amount amount, long millis, List<Integer> lost) {}
+  /** Its requests are averaged over so many milliseconds. */
+  private record Seen(double perSecond, long millis, long bytes, List<Integer> lost) {
+    static final Seen NEW = new Seen(0, 0, 0, List.of());
+
+    Seen after(long requests, long moreMillis) {
+      long kept = Math.min(millis, SMOOTHING_MILLIS);
+      double average = (perSecond * kept + 1e3 * requests) / Math.max(1, kept + moreMillis);
+      return new Seen(average, kept + moreMillis, bytes, lost);
+    }
+
+    Amount amount() {
+      return new Amount(0, perSecond, bytes);
+    }
+  }
 
   private record Amount(double partitions, double requests, double bytes) {
     static final Amount NONE = new Amount(0, 0, 0);
@@ -89,13 +102,16 @@ final class Shares {
     Map<Integer, Seen> streams = new HashMap<>();
     for (StreamLoad load : loads.listed()) {
       Seen last = before == null ? null : before.streams.get(load.number());
-      long earlierMillis = last == null ? 0 : Math.min(last.millis, SMOOTHING_MILLIS);
-      double earlier = last == null ? 0 : last.amount.requests * earlierMillis;
-      long millis = Math.max(1, earlierMillis + load.millis());
-      Amount amount = new Amount(0, (earlier + 1e3 * load.requests()) / millis, load.bytes());
-      streams.put(load.number(), new Seen(amount, millis, load.lost()));
+      // It may have been led there for only a part of its first period.
+      Seen known = last == null ? Seen.NEW : last.after(load.requests(), loads.millis());
+      streams.put(
+          load.number(), new Seen(known.perSecond, known.millis, load.bytes(), load.lost()));
     }
-    byNode.put(view.node(), new Led(view.life(), loads, streams));
+    Seen all = (before == null ? Seen.NEW : before.all).after(loads.requests(), loads.millis());
+    byNode.put(
+        view.node(),
+        new Led(
+            view.life(), new Seen(all.perSecond, all.millis, loads.bytes(), List.of()), streams));
   }
 
   /** What should become of those that the node leads, of which all are free to change. */
@@ -210,7 +226,7 @@ final class Shares {
   private static Amount amountOf(Config config, Led led) {
     Seen seen = led.streams.get(config.partition());
     return new Amount(ClusterState.partitionsIn(config), 0, 0)
-        .plus(seen == null ? Amount.NONE : seen.amount);
+        .plus(seen == null ? Amount.NONE : seen.amount());
   }
 
   private double shareOf(Amount amount) {
@@ -232,10 +248,7 @@ final class Shares {
       wholeOfNodes += view.record().draining() ? 0 : 1;
       if (view.health().isAlive()) {
         canAllHoldStreams &= led != null && led.life.equals(view.life());
-        sum =
-            led == null
-                ? sum
-                : sum.plus(new Amount(0, led.totals.requestsPerSecond(), led.totals.bytes()));
+        sum = led == null ? sum : sum.plus(led.all.amount());
       }
     }
     canAllHoldStreams &= wholeOfNodes > 0;

@@ -113,7 +113,10 @@ final class Locator {
       waiting.ofStream.forEach(asker -> tellOfStream(waiting.known.partitions().first(), asker));
       Located answer = newsSince(waiting.known);
       for (Question each : waiting.ofPartitions) {
-        each.asker.sender.accept(new Located(each.partition, answer.route(), answer.addresses()));
+        each.asker.sender.accept(
+            replicas.host.numberOf(each.partition) == number
+                ? new Located(each.partition, answer.route(), answer.addresses())
+                : replicas.located(each.partition));
       }
     }
   }

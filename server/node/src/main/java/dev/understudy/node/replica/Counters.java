@@ -26,6 +26,7 @@ public final class Counters {
   }
 
   public void onRequest(Primary primary) {
+
     if (primary.recentRequests++ == 0) {
       recentlyCalled.add(primary);
     }
@@ -48,6 +49,7 @@ public final class Counters {
                         primary.replica.partition,
                         primary.recentRequests * 1_000_000_000L / periodNanos))
             .toList();
+    node.host.ledLoads.count(recentlyCalled, periodNanos);
     recentlyCalled.forEach(primary -> primary.recentRequests = 0);
     recentlyCalled.clear();
     return new Managers.Vitals(

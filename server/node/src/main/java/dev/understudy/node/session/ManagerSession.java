@@ -14,6 +14,7 @@ import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.operations.Span;
 import dev.understudy.protocol.operations.Spans;
 import dev.understudy.protocol.report.RebuildMessage;
+import dev.understudy.protocol.report.Remnant;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.report.Stage;
 import dev.understudy.protocol.wire.Switchboard;
@@ -21,6 +22,7 @@ import dev.understudy.state.NodeState;
 import dev.understudy.state.machine.Position;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each word between a node and the managers to the part that it concerns. */
@@ -84,7 +86,16 @@ public final class ManagerSession implements Managers {
 
     registration =
         new Registration(
-            env, switchboard, log, identity, node, group, feed, managers, this::askToBeInvited);
+            env,
+            switchboard,
+            log,
+            state,
+            identity,
+            node,
+            group,
+            feed,
+            managers,
+            this::askToBeInvited);
     plannedStop = new PlannedStop(env, group, reporter, feed);
     confirmations = new Confirmations(env, group);
     surveyor = new Surveyor(env, switchboard);
@@ -333,8 +344,9 @@ public final class ManagerSession implements Managers {
   }
 
   private ReportMessage.Holding holding(int partition) {
+    Remnant remnant = state.regrouper().remnantOf(partition);
     if (!log.holds(partition)) {
-      return new ReportMessage.Holding(partition, false, 0, 0, null, null, 0, null);
+      return new ReportMessage.Holding(partition, false, 0, 0, null, null, 0, remnant);
     }
     Position end = state.partition(partition).recoverableEnd();
     byte[] note = log.partition(partition).note();
@@ -349,7 +361,7 @@ public final class ManagerSession implements Managers {
         log.partition(partition).isDamaged() ? null : log.partition(partition).summary(),
         StoredConfig.in(note),
         end == null ? 0 : Math.max(0, end.index() - settled),
-        null);
+        remnant);
   }
 
   /** What one manager says. */
@@ -421,6 +433,10 @@ public final class ManagerSession implements Managers {
         node.onResume(resume.partition());
       } else if (message instanceof ReportMessage.AcceptClocks) {
         node.onClocksAccepted();
+      } else if (message instanceof ReportMessage.AskLoads) {
+        Stream.ofNullable(node.loads()).forEach(link::send);
+      } else if (message instanceof ReportMessage.End end) {
+        node.onEnd(end);
       } else if (message instanceof ReportMessage.AskStock) {
         link.send(new ReportMessage.Stock(log.partitions()));
       } else if (message instanceof ReportMessage.Inspect inspect) {
@@ -443,6 +459,7 @@ public final class ManagerSession implements Managers {
       return message instanceof ReportMessage.Configs
           || message instanceof ReportMessage.Synced
           || message instanceof ReportMessage.Probe
+          || message instanceof ReportMessage.AskLoads
           || message instanceof ReportMessage.Reported
           || message instanceof ReportMessage.Noted
           || message instanceof ReportMessage.Survey

@@ -184,6 +184,13 @@ public interface Managers {
 
     default void onWordFor(ReportMessage.ForPeer message) {}
 
+    /** Null if it cannot hold streams. */
+    default ReportMessage.@Nullable Loads loads() {
+      return null;
+    }
+
+    default void onEnd(ReportMessage.End wish) {}
+
     Vitals vitals();
 
     /** Those of the partitions that it leads. */

@@ -161,8 +161,9 @@ final class RebuildAnswers {
     ReportMessage.Ping versions = ping.get();
     boolean rolledBack = versions.syncedVersion() == 0 && log.isBehindProof();
     for (int partition : held) {
-      Config stored = StoredConfig.in(log.partition(partition).note());
-      if (stored != null) {
+      byte[] note = log.partition(partition).note();
+      Config stored = StoredConfig.in(note);
+      if (stored != null && !StoredConfig.hasEnded(note)) {
         configs.add(stored);
         if (!rolledBack && !log.partition(partition).isDamaged()) {
           intact.add(partition);

@@ -3,9 +3,14 @@ package dev.understudy.node.session;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.log.NodeLog;
+import dev.understudy.protocol.PartitionRanges;
+import dev.understudy.protocol.StoredConfig;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.state.NodeState;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the managers' invitations, until they have admitted this boot to their cluster. */
 final class Registration {
@@ -14,6 +19,7 @@ final class Registration {
   private final Environment env;
   private final Switchboard switchboard;
   private final NodeLog log;
+  private final NodeState state;
   private final NodeProfile identity;
   private final Managers.Listener node;
   private final ManagerGroup group;
@@ -25,6 +31,7 @@ final class Registration {
       Environment env,
       Switchboard switchboard,
       NodeLog log,
+      NodeState state,
       NodeProfile identity,
       Managers.Listener node,
       ManagerGroup group,
@@ -34,6 +41,7 @@ final class Registration {
     this.env = env;
     this.switchboard = switchboard;
     this.log = log;
+    this.state = state;
     this.identity = identity;
     this.node = node;
     this.group = group;
@@ -92,7 +100,16 @@ final class Registration {
             node.damagedPartitions().stream()
                 .filter(each -> log.partition(each).endBeforeDamage() != null)
                 .toList(),
-            null));
+            inStreams()));
+  }
+
+  private @Nullable PartitionRanges inStreams() {
+    Stream<PartitionRanges> noted =
+        log.partitions().stream()
+            .map(number -> log.partition(number).note())
+            .filter(note -> StoredConfig.isOfStream(note) && !StoredConfig.hasEnded(note))
+            .map(note -> StoredConfig.fromBytes(note).config().partitions());
+    return PartitionRanges.union(Stream.concat(noted, state.regrouper().held()));
   }
 
   /** A registered node goes on serving, since its own managers may yet return. */

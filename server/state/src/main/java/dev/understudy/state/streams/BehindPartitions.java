@@ -4,6 +4,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Regrouping;
 import dev.understudy.protocol.Section;
 import dev.understudy.state.Stop;
 import dev.understudy.state.copy.Snapshots;
@@ -72,7 +73,7 @@ final class BehindPartitions {
   /** It lacks the sections that are yet to be applied, if not earlier ones. */
   void add(int partition) {
     env.reached("a partition falls behind its stream");
-    lags.putIfAbsent(partition, new Lag(stream.appliedIndex() + 1));
+    lags.putIfAbsent(partition, new Lag(stream.nextEntry()));
     if (pass != null) {
       pass.takers.remove(partition);
     }
@@ -136,6 +137,8 @@ final class BehindPartitions {
         rejoin();
       } else if (stream.isBusy()) {
         env.schedule(BUSY_NANOS, this::step);
+      } else if (from == Regrouping.BASE_INDEX && !stream.ancestors().isEmpty()) {
+        new AncestorReplay(stream, stream.ancestors(), this::give, this::onInherited).step();
       } else if (from <= log.baseIndex() || from > log.lastIndex()) {
         onRead(List.of(), from, through);
       } else if (log.cached(from) != null) {
@@ -143,6 +146,14 @@ final class BehindPartitions {
       } else {
         log.readRuns(from, Snapshots.BLOCK_BYTES, null, runs -> onRead(runs, from, through));
       }
+    }
+
+    private void onInherited() {
+      for (int partition : takers) {
+        lagOf(partition).nextEntry =
+            Math.max(lagOf(partition).nextEntry, Regrouping.BASE_INDEX + 1);
+      }
+      env.schedule(0, this::step);
     }
 
     private Lag lagOf(int partition) {

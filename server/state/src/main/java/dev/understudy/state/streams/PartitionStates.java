@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,14 +30,27 @@ public final class PartitionStates {
   private final long[] terms;
   private final BitSet changed = new BitSet();
 
-  /** Takes over those that the engine has. */
-  PartitionStates(RunEngine engine, PartitionRanges numbers, StateEvents events) {
+  /**
+   * Takes over those that the engine has.
+   *
+   * @param appliedTerms by partition, of those that may have applied more than they have stored
+   */
+  PartitionStates(
+      RunEngine engine,
+      PartitionRanges numbers,
+      StateEvents events,
+      Map<Integer, Long> appliedTerms) {
     this.engine = engine;
     this.numbers = numbers;
     this.events = events;
     states = new RunState[numbers.size()];
     terms = new long[numbers.size()];
     numbers.stream().filter(engine::has).forEach(this::get);
+    appliedTerms.forEach(
+        (partition, term) -> {
+          terms[numbers.indexOf(partition)] = term;
+          changed.set(numbers.indexOf(partition));
+        });
   }
 
   /** It is made if need be. */
@@ -59,6 +73,13 @@ public final class PartitionStates {
 
   public long appliedTerm(int partition) {
     return terms[numbers.indexOf(partition)];
+  }
+
+  /** For the stream that takes those partitions over. */
+  Map<Integer, Long> appliedTerms(PartitionRanges of) {
+    return used()
+        .filter(state -> of.contains(state.partition))
+        .collect(Collectors.toMap(state -> state.partition, state -> appliedTerm(state.partition)));
   }
 
   Stream<RunState> used() {

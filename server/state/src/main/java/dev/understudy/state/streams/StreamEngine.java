@@ -2,6 +2,7 @@ package dev.understudy.state.streams;
 
 import dev.understudy.env.Completion;
 import dev.understudy.log.NodeLog;
+import dev.understudy.protocol.PartitionOwners;
 import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.Engine;
@@ -9,13 +10,21 @@ import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.runs.RunEngine;
 import dev.understudy.state.runs.RunImport;
+import dev.understudy.state.runs.RunState;
+import dev.understudy.state.runs.file.Ancestor;
 import dev.understudy.state.runs.file.StoredRuns;
 import dev.understudy.state.runs.file.StoredStream;
 import dev.understudy.state.work.ProcessDamage;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,17 +43,133 @@ public final class StreamEngine implements Engine {
   /** Those that have a state here, though it may be closed. */
   private final Map<Integer, StreamState> states = new TreeMap<>();
 
+  private final PartitionOwners owners = new PartitionOwners();
+
+  /** Whether a stream has begun from remnants, which a crash might make otherwise. */
+  private boolean hasUnsavedStream;
+
+  /**
+   * A stream or lone partition that gives a new stream some of its partitions.
+   *
+   * @param through how far its log is to be applied to them, or null if it does not go on from them
+   */
+  public record Source(int number, @Nullable Position through) {}
+
   public StreamEngine(RunEngine runs, NodeLog logs) {
     this.runs = runs;
     this.logs = logs;
   }
 
+  /** The list may know only some of them, if the stream has ended. */
   public void onStream(int number, PartitionRanges partitions) {
-    PartitionRanges before = known.putIfAbsent(number, partitions);
-    if (before != null && !before.equals(partitions)) {
+    PartitionRanges before = known.put(number, partitions);
+    if (before != null
+        && !before.equals(partitions)
+        && !before.stream().allMatch(partitions::contains)) {
       throw new IllegalStateException(
           "stream %d has partitions %s here, and not %s".formatted(number, before, partitions));
     }
+  }
+
+  /** From now on those partitions go by that number, whichever states hold them. */
+  public void onOwner(int number, PartitionRanges partitions) {
+    owners.give(partitions, number);
+  }
+
+  /** The partitions that the state under that number holds, if it is a stream's. */
+  public @Nullable PartitionRanges heldBy(int number) {
+    StreamState state = states.get(number);
+    return state == null ? null : state.partitions.numbers;
+  }
+
+  /** The streams whose states hold any of those partitions. */
+  public List<Integer> holdersOf(PartitionRanges partitions) {
+    return states.values().stream()
+        .filter(state -> state.partitions.numbers.overlaps(partitions))
+        .map(state -> state.number)
+        .toList();
+  }
+
+  public Stream<PartitionRanges> held() {
+    return states.values().stream().map(state -> state.partitions.numbers);
+  }
+
+  /** The logs that have ended, and that the states here have yet to store. */
+  public Stream<Ancestor> ancestors() {
+    return states.values().stream().flatMap(state -> state.ancestors().stream());
+  }
+
+  /** Whether the logs are still here that the state under that number needs. */
+  public boolean hasItsAncestors(int number) {
+    StreamState state = states.get(number);
+    return state == null
+        || state.ancestors().stream().allMatch(each -> each.isIn(logs.partition(each.number())));
+  }
+
+  /** The state under a stream's number, which {@link #begin} and {@link #evict} may replace. */
+  public @Nullable StreamState stateOf(int number) {
+    return states.get(number);
+  }
+
+  /**
+   * Gives a stream a state at its base, of the partitions that the sources hold. Nothing is copied
+   * or flushed, and the store's next list has all of the change or none.
+   */
+  public StreamState begin(int number, Position base, List<Source> sources) {
+    PartitionRanges partitions = Objects.requireNonNull(known.get(number));
+    Set<Ancestor> lineage = new LinkedHashSet<>();
+    Set<Ancestor> unapplied = new LinkedHashSet<>();
+    Map<Integer, Long> terms = new HashMap<>();
+    for (Source source : sources) {
+      StreamState parent = states.get(source.number);
+      Position through = source.through;
+      if (parent == null) {
+        RunState lone = runs.attach(source.number, Position.EMPTY);
+        Position stored = lone.stored().position();
+        terms.put(
+            source.number,
+            through == null
+                ? stored.term()
+                : logs.partition(source.number).termAt(lone.appliedIndex()));
+        if (through != null) {
+          Ancestor own = new Ancestor(source.number, true, stored.index() + 1, through);
+          lineage.add(own);
+          unapplied.add(own.after(lone.appliedIndex()));
+        }
+      } else {
+        terms.putAll(parent.partitions.appliedTerms(partitions));
+        if (through != null) {
+          lineage.addAll(parent.lineage(through));
+          unapplied.addAll(parent.unapplied(through));
+        }
+        cede(parent, partitions);
+      }
+    }
+    Predicate<Ancestor> isOfUse =
+        each -> !each.isEmpty() && (!each.isLone() || partitions.contains(each.number()));
+    StoredStream row =
+        new StoredStream(number, partitions, base, base, lineage.stream().filter(isOfUse).toList());
+    StreamState child =
+        new StreamState(runs, logs, row, terms, unapplied.stream().filter(isOfUse).toList());
+    states.put(number, child);
+    runs.catalog.list(row, () -> {});
+    return child;
+  }
+
+  /** The next {@link #syncErasures} also saves the streams that have begun. */
+  public void saveStreamsWithErasures() {
+    hasUnsavedStream = true;
+  }
+
+  /** Erases what that stream's state holds of those partitions. */
+  public void evict(int number, PartitionRanges partitions) {
+    StreamState holder = Objects.requireNonNull(states.get(number));
+    holder.partitions.replace(partitions, List.of());
+    cede(holder, partitions);
+  }
+
+  private void cede(StreamState holder, PartitionRanges partitions) {
+    states.compute(holder.number, (unused, same) -> holder.without(partitions));
   }
 
   /** Null unless that is the number of a known stream. */
@@ -52,14 +177,9 @@ public final class StreamEngine implements Engine {
     return known.get(number);
   }
 
-  /** The number of the known stream that has a partition, or -1. */
-  public int streamOf(int partition) {
-    for (Map.Entry<Integer, PartitionRanges> stream : known.entrySet()) {
-      if (stream.getValue().contains(partition)) {
-        return stream.getKey();
-      }
-    }
-    return -1;
+  /** The number of the stream that has a partition, or else its own. */
+  public int numberOf(int partition) {
+    return owners.numberOf(partition);
   }
 
   @Override
@@ -161,7 +281,15 @@ public final class StreamEngine implements Engine {
 
   @Override
   public void syncErasures(Completion done) {
-    runs.syncErasures(done);
+    if (hasUnsavedStream) {
+      runs.catalog.sync(
+          failure -> {
+            hasUnsavedStream = failure != null;
+            done.onComplete(failure);
+          });
+    } else {
+      runs.syncErasures(done);
+    }
   }
 
   @Override

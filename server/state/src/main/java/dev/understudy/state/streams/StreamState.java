@@ -16,6 +16,7 @@ import dev.understudy.state.engine.StateEvents;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.runs.RunEngine;
 import dev.understudy.state.runs.RunState;
+import dev.understudy.state.runs.file.Ancestor;
 import dev.understudy.state.runs.file.StoredStream;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  * section to its partition, and knows how far all of them are stored.
  */
 public final class StreamState implements LiveState {
+  /** A stream that is still being gathered will have been merged again by then. */
+  private static final long STORE_INHERITED_NANOS = 5_000_000_000L;
+
   public final PartitionStates partitions;
   final RunEngine engine;
   final int number;
@@ -61,7 +65,32 @@ public final class StreamState implements LiveState {
   private @Nullable Stop toldStop;
   private boolean closed;
 
+  /** Their logs must stay, until a durable list says that the partitions have stored them. */
+  private List<Ancestor> ancestors;
+
+  /** Null once the partitions have been given what they lacked of the ancestors' entries. */
+  private @Nullable AncestorReplay inheritance;
+
+  private boolean hasBegunInheriting;
+
+  /** Whether other streams have taken some of its partitions, and count on its log as it is. */
+  private boolean isRemainder;
+
   StreamState(RunEngine engine, NodeLog logs, StoredStream stored) {
+    this(engine, logs, stored, Map.of(), stored.ancestors());
+  }
+
+  /**
+   * Takes partitions over as they are, with their memtables and their troubles.
+   *
+   * @param unapplied the entries of its ancestors that they may not have been given yet
+   */
+  StreamState(
+      RunEngine engine,
+      NodeLog logs,
+      StoredStream stored,
+      Map<Integer, Long> appliedTerms,
+      List<Ancestor> unapplied) {
     this.engine = engine;
     this.logs = logs;
     owner = engine.host.events();
@@ -70,8 +99,126 @@ public final class StreamState implements LiveState {
     applied = stored.low();
     durable = stored.low();
     reached = stored.high();
-    partitions = new PartitionStates(engine, stored.partitions(), new PartitionEvents());
+    partitions =
+        new PartitionStates(engine, stored.partitions(), new PartitionEvents(), appliedTerms);
     behind = new BehindPartitions(this);
+    ancestors = stored.ancestors();
+    inheritance =
+        ancestors.isEmpty()
+            ? null
+            : new AncestorReplay(this, unapplied, this::inherit, this::onInherited);
+    appliedTerms.keySet().stream().sorted().map(partitions::get).forEach(this::takeTroubleOver);
+  }
+
+  private void takeTroubleOver(RunState state) {
+    if (state.isClosed()) {
+      behind.addDamaged(state.partition, "its state was damaged before it joined this stream");
+    } else if (state.isPaused()) {
+      behind.add(state.partition);
+    }
+    if (!state.isClosed() && state.health.stop() != null) {
+      flawed.add(state.partition);
+    }
+    if (stopOf(state.partition) != null) {
+      reviewHealth();
+    }
+  }
+
+  private void inherit(Section section) {
+    if (!behind.contains(section.partition())) {
+      give(section);
+    }
+  }
+
+  private void onInherited() {
+    inheritance = null;
+    engine.host.env().schedule(0, onReady);
+    engine.host.env().schedule(STORE_INHERITED_NANOS, this::storeInherited);
+  }
+
+  private void storeInherited() {
+    if (!closed) {
+      checkpoint();
+    }
+  }
+
+  /**
+   * It begins at the first question, since nothing may be applied before the node has registered.
+   */
+  boolean isInheriting() {
+    if (inheritance != null && !hasBegunInheriting) {
+      hasBegunInheriting = true;
+      inheritance.step();
+    }
+    return inheritance != null;
+  }
+
+  /**
+   * The first entry that a partition lacks if it falls behind now. The base stands for the
+   * ancestors.
+   */
+  long nextEntry() {
+    return applied.index() + (inheritance == null ? 1 : 0);
+  }
+
+  List<Ancestor> ancestors() {
+    return ancestors;
+  }
+
+  /** What a stream that takes its partitions over must store, of this log through that entry. */
+  List<Ancestor> lineage(Position through) {
+    Ancestor own = new Ancestor(number, false, listed.low().index() + 1, through);
+    return Stream.concat(listed.ancestors().stream(), Stream.of(own)).toList();
+  }
+
+  /** Those of them that some partition may not have been given yet. */
+  List<Ancestor> unapplied(Position through) {
+    return isLevel()
+        ? List.of(new Ancestor(number, false, applied.index() + 1, through))
+        : lineage(through);
+  }
+
+  private boolean isLevel() {
+    return inheritance == null && behind.isEmpty();
+  }
+
+  /**
+   * Lets go of its partitions, whose states stay open.
+   *
+   * @return the state of those that no other stream is taking, or null if there are none
+   */
+  @Nullable StreamState without(PartitionRanges taken) {
+    closed = true;
+    PartitionRanges left = partitions.numbers.filter(each -> !taken.contains(each));
+    if (left == null) {
+      engine.catalog.unlistStream(number);
+      return null;
+    }
+    StoredStream row = new StoredStream(number, left, listed.low(), reached, listed.ancestors());
+    StreamState remainder =
+        new StreamState(
+            engine,
+            logs,
+            row,
+            partitions.appliedTerms(left),
+            isLevel() ? List.of() : row.ancestors());
+    remainder.isRemainder = true;
+    remainder.inheritance = isLevel() ? null : remainder.inheritance;
+    remainder.applied = isLevel() ? applied : row.low();
+    engine.catalog.list(row, () -> {});
+    return remainder;
+  }
+
+  PartitionLog logOf(int ancestor) {
+    return logs.partition(ancestor);
+  }
+
+  /** Those of which it has no sound state, and will have none without a copy. */
+  public List<Integer> lostPartitions() {
+    return troubled()
+        .filter(partition -> Stream.ofNullable(stopOf(partition)).anyMatch(Stop::lasts))
+        .distinct()
+        .toList();
   }
 
   PartitionLog log() {
@@ -96,12 +243,12 @@ public final class StreamState implements LiveState {
 
   /** Whether a partition lacks sections that the stream has applied. It then takes no calls. */
   public boolean lags(int partition) {
-    return behind.contains(partition);
+    return isInheriting() || behind.contains(partition);
   }
 
   @Override
   public boolean isBusy() {
-    return engine.isBusy(onReady);
+    return isInheriting() || engine.isBusy(onReady);
   }
 
   @Override
@@ -151,6 +298,9 @@ public final class StreamState implements LiveState {
 
   @Override
   public @Nullable Stop stop() {
+    if (inheritance != null && inheritance.stop != null) {
+      return inheritance.stop;
+    }
     return flawed.isEmpty() && behind.isEmpty() ? null : worstOf(troubled().map(this::stopOf));
   }
 
@@ -179,7 +329,7 @@ public final class StreamState implements LiveState {
   }
 
   /** The node hears in a later turn, since it may be in the middle of applying. */
-  private void reviewHealth() {
+  void reviewHealth() {
     engine.host.env().schedule(0, this::tellHealth);
   }
 
@@ -214,11 +364,11 @@ public final class StreamState implements LiveState {
   /** The log must keep whatever a partition that is behind, or is being copied, will need. */
   @Override
   public void checkpoint() {
-    if (applied.equals(durable)) {
+    if (isRemainder || (applied.equals(durable) && ancestors.isEmpty())) {
       owner.onDurable(number, durable, 0);
     } else if (checkpoint != null) {
       owesCheckpoint |= !applied.equals(checkpoint.position);
-    } else if (!behind.isEmpty() || repair != null) {
+    } else if (!isLevel() || repair != null) {
       owesCheckpoint = true;
       owner.onDurable(number, durable, 0);
     } else {
@@ -235,7 +385,11 @@ public final class StreamState implements LiveState {
   }
 
   private void list(Position low, Runnable whenDurable) {
-    listed = new StoredStream(number, partitions.numbers, low, reached);
+    list(low, listed.ancestors(), whenDurable);
+  }
+
+  private void list(Position low, List<Ancestor> unstored, Runnable whenDurable) {
+    listed = new StoredStream(number, partitions.numbers, low, reached, unstored);
     engine.catalog.list(listed, whenDurable);
   }
 
@@ -255,7 +409,7 @@ public final class StreamState implements LiveState {
   }
 
   private void export(PartitionRanges wanted, Consumer<Snapshots.@Nullable Export> then) {
-    if (troubled().anyMatch(wanted::contains)) {
+    if (isInheriting() || troubled().anyMatch(wanted::contains)) {
       then.accept(null);
     } else {
       StreamExport.open(
@@ -284,12 +438,11 @@ public final class StreamState implements LiveState {
 
   /** From now on a copy is to bring only the partitions that need one, if any do. */
   public void beginRepair() {
-    int[] wanted =
-        troubled()
-            .filter(partition -> Stream.ofNullable(stopOf(partition)).anyMatch(Stop::lasts))
-            .mapToInt(Integer::intValue)
-            .toArray();
-    repair = wanted.length == 0 ? null : new PartitionRepair(this, PartitionRanges.of(wanted));
+    int[] wanted = lostPartitions().stream().mapToInt(Integer::intValue).toArray();
+    repair =
+        wanted.length == 0 || inheritance != null
+            ? null
+            : new PartitionRepair(this, PartitionRanges.of(wanted));
   }
 
   /** Null unless that has begun. */
@@ -347,7 +500,7 @@ public final class StreamState implements LiveState {
       List<RunState> unstored = partitions.takeChanged();
       unstored.forEach(state -> awaited.put(state.partition, state.appliedIndex()));
       if (unstored.isEmpty()) {
-        list(position, this::end);
+        list(position, List.of(), this::end);
       }
       unstored.forEach(RunState::checkpoint);
     }
@@ -361,13 +514,14 @@ public final class StreamState implements LiveState {
 
     void onStored(int partition) {
       if (awaited.remove(partition) != null && awaited.isEmpty()) {
-        list(position, this::end);
+        list(position, List.of(), this::end);
       }
     }
 
     private void end() {
       if (!closed) {
         checkpoint = null;
+        ancestors = List.of();
         durable = position;
         owner.onDurable(number, position, costBytes);
         payCheckpoint();

@@ -98,6 +98,9 @@ public final class ProcessObserver {
             this::describe,
             world::nanos,
             verdicts);
+    if (Tuning.policy(scenario.settings()).streamsPerLoop() > 0) {
+      checkers.expectRegroupings();
+    }
     archive =
         scenario.settings().flag("backup", false)
             ? new ArchiveCheck(fleet.partitions(), checkers, verdicts)

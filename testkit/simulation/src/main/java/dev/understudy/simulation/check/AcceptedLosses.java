@@ -85,6 +85,17 @@ final class AcceptedLosses {
     return id.substring(0, id.lastIndexOf('-'));
   }
 
+  /** The log begins at that base, which stands for all before it, recoveries too. */
+  void beginAt(EntryId base, long earlierForcedAt) {
+    forcedAt = earlierForcedAt;
+    history.add(
+        new Applied(Entry.ofSections(base.term(), base.index(), 0, List.of()), 0, List.of()));
+  }
+
+  boolean isOffered() {
+    return offered != null;
+  }
+
   void onAccepted(Offer offer) {
     offered = offer;
   }

@@ -55,7 +55,7 @@ public final class Acknowledgements {
     this.configurations = configurations;
     this.copies = copies;
     this.disks = disks;
-    latest = new Span[configurations.partitions()];
+    latest = new Span[configurations.slots()];
     floorIndex = new long[latest.length];
   }
 
@@ -69,7 +69,7 @@ public final class Acknowledgements {
     if (span == null || span.version != used.version() || span.allHarms != disks.allHarms()) {
       Set<Ack> acks = new HashSet<>();
       for (Config config :
-          List.of(used, Objects.requireNonNullElse(configurations.of(partition), used))) {
+          List.of(used, Objects.requireNonNullElse(configurations.inSlot(partition), used))) {
         config
             .members()
             .forEach(life -> acks.add(ack(life, copies.of(partition, life.node()), index, term)));
@@ -142,7 +142,7 @@ public final class Acknowledgements {
    * @param orIsMissed whether it is enough that nobody could overlook a loss
    */
   public boolean canSpare(IntPredicate hit, boolean orIsMissed) {
-    for (int partition = 0; partition < latest.length; partition++) {
+    for (int partition = 0; partition < configurations.partitions(); partition++) {
       Config config = configurations.of(partition);
       if (config != null
           && Arrays.stream(config.nodeIds()).anyMatch(hit)
@@ -157,14 +157,14 @@ public final class Acknowledgements {
   /** Whether some node may hold a copy that passes for the latest, though it is not. */
   public boolean mayMislead() {
     return disks.anyMayMislead()
-        || IntStream.range(0, latest.length)
+        || IntStream.range(0, configurations.partitions())
             .mapToObj(configurations::of)
             .anyMatch(config -> config != null && config.forcedAt() != 0);
   }
 
   /** Whether each write is on an intact disk that acknowledged it. */
   public boolean keepsEveryWrite() {
-    return IntStream.range(0, latest.length)
+    return IntStream.range(0, configurations.partitions())
         .mapToObj(configurations::of)
         .allMatch(config -> config == null || isKeptWithout(config, node -> false));
   }

@@ -10,7 +10,9 @@ import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.Regrouping;
 import dev.understudy.protocol.Write;
 import dev.understudy.service.call.DroppedResults;
 import dev.understudy.service.events.StoredEvent;
@@ -19,6 +21,7 @@ import dev.understudy.workload.history.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -53,14 +56,18 @@ public final class Checkers {
   private final BackInTime back;
   private final TrueOrder order;
   private final ExcusedLosses losses;
+  private final Regroupings regroupings;
+
+  /** If so, no two partitions are judged side by side, since they may come to share a log. */
+  private boolean mayRegroup;
 
   /** Empty unless an operator may recover partitions, because it keeps every entry. */
   private final List<AcceptedLosses> accepted = new ArrayList<>();
 
-  /** The same for the entries of streams, by their heads. */
+  /** The same for the entries of streams, by their slots. */
   private final Map<Integer, AcceptedLosses> acceptedOfStreams = new ConcurrentHashMap<>();
 
-  private final List<RecoverableHistory> salvages = new ArrayList<>();
+  private final Map<Integer, RecoverableHistory> salvages = new ConcurrentHashMap<>();
 
   private final Function<Entry, String> describe;
   private @Nullable TimersOnce timers;
@@ -78,15 +85,16 @@ public final class Checkers {
     this.clock = clock;
     this.verdicts = verdicts;
     configurations = new Configurations(partitions, rules.replicas(), clock, verdicts);
-    copies = new Copies(partitions);
+    copies = new Copies(configurations.slots());
     acknowledgements = new Acknowledgements(configurations, copies, disks);
     saved = new SavedEverywhere(configurations, copies, verdicts);
     machines = new TwoMachines(rules, configurations, verdicts);
     retention = new Retention(configurations, copies, disks, rules.replicas(), verdicts);
-    losses = new ExcusedLosses(partitions, acknowledgements);
-    primaries = new OnePrimary(partitions, losses, verdicts);
+    losses = new ExcusedLosses(configurations.slots(), acknowledgements);
+    primaries = new OnePrimary(configurations, losses, verdicts);
+    regroupings = new Regroupings(configurations, primaries, verdicts);
     replicas = new EqualReplicas(partitions, describe, verdicts);
-    streamReplicas = new EqualReplicas(partitions, Entry::toString, verdicts);
+    streamReplicas = new EqualReplicas(configurations.slots(), Entry::toString, verdicts);
     streams = configurations.streams;
     once = new AppliedOnce(partitions, describe, verdicts);
     order = new TrueOrder(partitions);
@@ -139,8 +147,12 @@ public final class Checkers {
   public void expectRecoveries() {
     for (int partition = 0; partition < configurations.partitions(); partition++) {
       accepted.add(new AcceptedLosses(partition, verdicts));
-      salvages.add(new RecoverableHistory(disks));
     }
+  }
+
+  /** To be called before anything is applied, if the managers may regroup. */
+  public void expectRegroupings() {
+    mayRegroup = true;
   }
 
   /** To be called before anything is applied, if the service may set timers. */
@@ -183,20 +195,30 @@ public final class Checkers {
 
   /** The same, where the recovery must also keep what was {@link #salvageable}. */
   public void onLossAccepted(int partition, long keptIndex, long salvageableIndex) {
-    acceptedOfLog(partition).onAccepted(new AcceptedLosses.Offer(keptIndex, salvageableIndex));
+    acceptedOfOwner(partition).onAccepted(new AcceptedLosses.Offer(keptIndex, salvageableIndex));
   }
 
   /** The last committed entry that can be had from those nodes' disks. */
   public long salvageable(int partition, IntPredicate nodes) {
-    return salvages.get(streams.headOf(partition)).reach(nodes, acceptedOfLog(partition));
+    return salvageOf(streams.ownerOf(partition)).reach(nodes, acceptedOfOwner(partition));
+  }
+
+  private RecoverableHistory salvageOf(int slot) {
+    return salvages.computeIfAbsent(slot, unused -> new RecoverableHistory(disks));
   }
 
   /** That of the log which holds the partition's entries. A dry run speaks of its indexes. */
-  private AcceptedLosses acceptedOfLog(int partition) {
-    return streams.isInOne(partition)
-        ? acceptedOfStreams.computeIfAbsent(
-            streams.headOf(partition), head -> new AcceptedLosses(head, verdicts))
-        : accepted.get(partition);
+  private AcceptedLosses acceptedOfOwner(int partition) {
+    return acceptedOfLog(streams.ownerOf(partition));
+  }
+
+  private AcceptedLosses acceptedOfLog(int slot) {
+    Config config = configurations.inSlot(slot);
+    if (config == null || Streams.isLone(config)) {
+      return accepted.get(config == null ? slot : config.partitions().first());
+    }
+    return acceptedOfStreams.computeIfAbsent(
+        slot, unused -> new AcceptedLosses(config.partitions().first(), verdicts));
   }
 
   /** A member has given out its state. It may be one that has yet to hear of a recovery. */
@@ -213,8 +235,24 @@ public final class Checkers {
 
   /** Whether a recovery from that node, or from none, may lead back into a given-up history. */
   public boolean mayRevive(int partition, int source) {
-    return acceptedOfLog(partition)
-        .hasGivenUp(copies.of(streams.headOf(partition), source).lastTerm());
+    long term = copies.of(streams.ownerOf(partition), source).lastTerm();
+    if (acceptedOfOwner(partition).hasGivenUp(term)) {
+      return true;
+    }
+    // What it holds under other numbers may be from before any recovery.
+    return mayRegroup
+        && source != NodeIds.NONE
+        && Objects.requireNonNull(configurations.of(partition)).partitions().stream()
+            .anyMatch(
+                each ->
+                    accepted
+                        .get(each)
+                        .hasGivenUp(
+                            streams
+                                .slotsOf(each)
+                                .mapToLong(slot -> copies.of(slot, source).lastTerm())
+                                .max()
+                                .orElse(0)));
   }
 
   /** The request as the history that survived a recovery knows it. */
@@ -228,7 +266,7 @@ public final class Checkers {
   }
 
   public boolean hasExcusedLoss(int partition) {
-    return losses.hasLost(streams.headOf(partition));
+    return losses.hasLost(streams.ownerOf(partition));
   }
 
   /** The observer for a process of the node or manager on a machine. */
@@ -239,8 +277,14 @@ public final class Checkers {
 
   private void onConfigured(Config config) {
     int partition = config.partition();
-    Config before = configurations.of(partition);
-    if (!configurations.onConfigured(config) || losses.hasLost(partition)) {
+    Config before = configurations.inSlot(partition);
+    boolean isNewOwner = before == null || configurations.hasEnded(partition);
+    if (!configurations.onConfigured(config)) {
+      return;
+    } else if (isNewOwner) {
+      onNewOwner(config, before == null, configurations.takePartitions(config));
+    }
+    if (losses.hasLost(partition)) {
       return;
     }
     EntryId floor = config.evidence().floor();
@@ -265,21 +309,80 @@ public final class Checkers {
     }
     if (!accepted.isEmpty()) {
       acceptedOfLog(partition).onConfigured(config, clock.getAsLong());
-      if (config.stream() != null && before != null && before.forcedAt() != config.forcedAt()) {
+      if (!Streams.isLone(config) && before != null && before.forcedAt() != config.forcedAt()) {
         config.partitions().stream().forEach(each -> onRecoveredWithStream(each, config));
       }
     }
   }
 
+  private void onNewOwner(Config config, boolean isNew, List<Config> others) {
+    int slot = config.partition();
+    Regrouping origin = isNew ? config.origin() : null;
+    regroupings.onTakenUpAgain(slot);
+    if (others.stream().anyMatch(other -> losses.hasLost(other.partition()))) {
+      losses.excuse(slot);
+    } else if (origin != null) {
+      onBorn(config, origin, others);
+    } else if (isNew && !others.isEmpty() && !config.members().isEmpty()) {
+      regroupings.broken(config, "a second owner is " + config);
+    } else {
+      others.stream()
+          .filter(other -> regroupings.overrides(config, other))
+          .forEach(other -> onOverridden(config, other));
+    }
+  }
+
+  private void onOverridden(Config config, Config other) {
+    if (acknowledgements.firstForsaken(other.partition()) <= Regrouping.BASE_INDEX + 1) {
+      losses.excuse(config.partition());
+    } else {
+      regroupings.broken(
+          config, "%s may serve, although %s has committed".formatted(config, other));
+    }
+  }
+
+  private void onBorn(Config child, Regrouping origin, List<Config> parents) {
+    for (Member member : origin.members()) {
+      copies
+          .of(child.partition(), member.node())
+          .inherit(copies.of(parents.get(0).partition(), member.node()), origin.base());
+    }
+    if (!accepted.isEmpty()) {
+      acceptedOfLog(child.partition()).beginAt(origin.base(), child.forcedAt());
+    }
+    if (!origin.parents().isEmpty()) {
+      regroupings.onBorn(child, origin);
+      return;
+    } else if (accepted.isEmpty() || !acceptedOfLog(parents.get(0).partition()).isOffered()) {
+      regroupings.broken(child, "it begins from remnants although no operator accepted a loss");
+      return;
+    }
+    for (int partition : child.partitions().stream().toArray()) {
+      if (events != null) {
+        events.onRecovered(partition);
+      }
+      accepted.get(partition).onAccepted(new AcceptedLosses.Offer(0, 0));
+      accepted.get(partition).onConfigured(child, clock.getAsLong());
+    }
+  }
+
   /** The partition must keep what it had logged in the entries that its stream must keep. */
   private void onRecoveredWithStream(int partition, Config config) {
+    List<Entry> kept = acceptedOfLog(config.partition()).salvageable();
+    long born = Objects.requireNonNull(config.stream()).born();
+    long inherited =
+        kept.isEmpty() || config.origin() == null || config.origin().parents().isEmpty()
+            ? 0
+            : accepted.get(partition).entries().stream()
+                .filter(entry -> entry.term() < born)
+                .count();
     long index =
-        acceptedOfLog(partition).salvageable().stream()
+        kept.stream()
             .flatMap(entry -> entry.sections().stream())
             .filter(section -> section.partition() == partition)
             .mapToLong(section -> section.run().lastIndex())
             .max()
-            .orElse(0);
+            .orElse(inherited);
     accepted.get(partition).onAccepted(new AcceptedLosses.Offer(index, index));
     accepted.get(partition).onConfigured(config, clock.getAsLong());
   }
@@ -293,13 +396,14 @@ public final class Checkers {
       streamReplicas.forgetFrom(head, entry.index());
       recovery.fork(entry);
     }
-    if (onLogApplied(streamReplicas, node, head, applied) && recovery != null) {
+    if (onLogApplied(streamReplicas, head, node, head, applied) && recovery != null) {
       recovery.onFirstApplied(new AcceptedLosses.Applied(entry, applied.nanos, List.of()));
     }
   }
 
   private void onCommitted(int node, Config used, long index, long entryTerm, long nanos) {
     int partition = used.partition();
+    regroupings.onCommitted(used, index);
     saved.onCommitted(used, index, entryTerm);
     machines.onCommitted(used, index, nanos);
     if (accepted.isEmpty() || !acceptedOfLog(partition).hasGivenUp(entryTerm)) {
@@ -309,7 +413,7 @@ public final class Checkers {
   }
 
   private void onSettled(Config used, long index, long term) {
-    Config newest = configurations.of(used.partition());
+    Config newest = configurations.inSlot(used.partition());
     if (newest != null && newest.forcedAt() <= term) {
       losses.onSettled(used.partition(), index, term);
       acknowledgements.onCommitted(used, index, term);
@@ -338,10 +442,11 @@ public final class Checkers {
     } else if (recovery != null && recovery.forksAt(entry)) {
       fork(partition, entry, recovery);
     }
+    int lone = streams.loneSlotIn(entry.term(), partition);
     boolean isFirst =
-        streams.isInOne(partition)
+        lone < 0
             ? replicas.onApplied(node, partition, entry, applied.entryDigest, applied.resultDigest)
-            : onLogApplied(replicas, node, partition, applied);
+            : onLogApplied(replicas, partition, node, lone, applied);
     if (!isFirst) {
       return;
     }
@@ -375,16 +480,17 @@ public final class Checkers {
   /**
    * Takes an entry with its log's own index. Says whether this replica is the first to apply it.
    */
-  private boolean onLogApplied(EqualReplicas equal, int node, int head, Application applied) {
+  private boolean onLogApplied(
+      EqualReplicas equal, int key, int node, int head, Application applied) {
     Entry entry = applied.entry;
     copies.of(head, node).onApplied(entry.index());
-    losses.onApplied(head, entry, equal.knowsAnother(head, entry.index(), applied.entryDigest));
+    losses.onApplied(head, entry, equal.knowsAnother(key, entry.index(), applied.entryDigest));
     if (losses.hasLost(head)
-        || !equal.onApplied(node, head, entry, applied.entryDigest, applied.resultDigest)) {
+        || !equal.onApplied(node, key, entry, applied.entryDigest, applied.resultDigest)) {
       return false;
     }
     // A new primary commits its predecessors' entries during its grace, which only applying shows.
-    Config newest = configurations.of(head);
+    Config newest = configurations.inSlot(head);
     if (newest != null) {
       onSettled(newest, entry.index(), entry.term());
     }
@@ -442,10 +548,10 @@ public final class Checkers {
     @Override
     public void onConfigured(Config config) {
       if (!streams.learn(config)) {
-        int head = config.partitions().first();
-        machine.tell(() -> verdicts.broken("one owner", head, "a second owner is " + config));
+        machine.tell(
+            () -> regroupings.broken(config, "its number has been another stream's: " + config));
       }
-      machine.tell(() -> Checkers.this.onConfigured(Streams.atHead(config)));
+      machine.tell(() -> Checkers.this.onConfigured(streams.inSlot(config)));
     }
 
     @Override
@@ -460,7 +566,7 @@ public final class Checkers {
 
     @Override
     public void onLogged(int number, long index, long term) {
-      int partition = streams.headOf(number);
+      int partition = streams.slotOf(number);
       EntryId end = new EntryId(term, index);
       stock(
           partition,
@@ -469,7 +575,7 @@ public final class Checkers {
               : recoverableHistory -> recoverableHistory.onFound(node, end));
       boolean isStarting = !hasHadRole;
       machine.tell(
-          partition,
+          lane(partition),
           () -> {
             Copies.Copy copy = copies.of(partition, node);
             if (isStarting && disks.isDamaged(node)) {
@@ -486,16 +592,16 @@ public final class Checkers {
 
     @Override
     public void onReset(int number, long baseIndex, long baseTerm) {
-      int partition = streams.headOf(number);
+      int partition = streams.slotOf(number);
       stock(partition, recoverableHistory -> recoverableHistory.onReset(node, baseIndex));
       if (!hasHadRole) {
         // A starting node moves a log up to the state that it has found.
-        machine.tell(partition, () -> copies.of(partition, node).onApplied(baseIndex));
+        machine.tell(lane(partition), () -> copies.of(partition, node).onApplied(baseIndex));
         return;
       }
       judge(partition, () -> retention.onReset(partition, node));
       machine.tell(
-          partition,
+          lane(partition),
           () ->
               copies
                   .of(partition, node)
@@ -504,7 +610,7 @@ public final class Checkers {
 
     @Override
     public void onCopied(int number, long bytes) {
-      int partition = streams.headOf(number);
+      int partition = streams.slotOf(number);
       judge(
           partition,
           () -> {
@@ -515,7 +621,7 @@ public final class Checkers {
 
     @Override
     public void onRemoved(int number) {
-      int partition = streams.headOf(number);
+      int partition = streams.slotOf(number);
       stock(partition, recoverableHistory -> recoverableHistory.onReset(node, 0));
       judge(
           partition,
@@ -527,7 +633,7 @@ public final class Checkers {
 
     @Override
     public void onCommitted(Config used, long index, long entryTerm) {
-      Config config = Streams.atHead(used);
+      Config config = streams.inSlot(used);
       long nanos = machine.trueNanos();
       judge(
           config.partition(),
@@ -537,10 +643,11 @@ public final class Checkers {
     @Override
     public void onRead(int partition, long term, long index, boolean leased) {
       if (leased) {
-        judge(partition, () -> primaries.onLeasedRead(node, streams.headOf(partition), term));
+        judgePartition(
+            partition, () -> primaries.onLeasedRead(node, streams.ownerOf(partition), term));
       }
       if (!accepted.isEmpty()) {
-        judge(partition, () -> accepted.get(partition).onRead(term, index));
+        judgePartition(partition, () -> accepted.get(partition).onRead(term, index));
       }
     }
 
@@ -566,38 +673,56 @@ public final class Checkers {
                   resultDigest));
         }
       }
-      if (!streams.isInOne(partition)) {
-        stock(partition, recoverableHistory -> recoverableHistory.onApplied(node, entry.index()));
+      if (!accepted.isEmpty()) {
+        machine.tell(
+            laneOf(partition),
+            () -> {
+              int lone = streams.loneSlotIn(entry.term(), partition);
+              if (lone >= 0) {
+                salvageOf(lone).onApplied(node, entry.index());
+              }
+            });
       }
       Application applied =
           new Application(entry, executed, (int) stamp, results, machine.trueNanos());
-      judge(partition, () -> Checkers.this.onApplied(node, partition, applied));
+      judgePartition(partition, () -> Checkers.this.onApplied(node, partition, applied));
     }
 
     @Override
     public void onStreamApplied(int stream, Entry entry) {
-      int head = streams.headOf(stream);
+      int head = streams.slotOf(stream);
       int digest = digest(Entries.of(entry).bytes());
       Application applied = new Application(entry, List.of(), digest, 0, machine.trueNanos());
       stock(head, recoverableHistory -> recoverableHistory.onApplied(node, entry.index()));
       judge(head, () -> Checkers.this.onStreamApplied(node, head, applied));
     }
 
-    private void stock(int partition, Consumer<RecoverableHistory> note) {
-      if (!salvages.isEmpty()) {
-        machine.tell(streams.headOf(partition), () -> note.accept(salvages.get(partition)));
+    private void stock(int slot, Consumer<RecoverableHistory> note) {
+      if (!accepted.isEmpty()) {
+        machine.tell(lane(slot), () -> note.accept(salvageOf(slot)));
       }
     }
 
-    private void judge(int partition, Runnable check) {
-      int head = streams.headOf(partition);
-      machine.tell(
-          head,
-          () -> {
-            if (!losses.hasLost(head)) {
-              check.run();
-            }
-          });
+    private void judge(int slot, Runnable check) {
+      machine.tell(lane(slot), () -> runUnlessLost(slot, check));
+    }
+
+    private void judgePartition(int partition, Runnable check) {
+      machine.tell(laneOf(partition), () -> runUnlessLost(streams.ownerOf(partition), check));
+    }
+
+    private void runUnlessLost(int slot, Runnable check) {
+      if (!losses.hasLost(slot)) {
+        check.run();
+      }
+    }
+
+    private int lane(int slot) {
+      return mayRegroup ? 0 : slot;
+    }
+
+    private int laneOf(int partition) {
+      return lane(streams.ownerOf(partition));
     }
 
     private int digest(byte[] bytes) {

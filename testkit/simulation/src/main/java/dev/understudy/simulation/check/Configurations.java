@@ -2,6 +2,9 @@ package dev.understudy.simulation.check;
 
 import dev.understudy.protocol.Config;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -9,8 +12,13 @@ import org.jspecify.annotations.Nullable;
 public final class Configurations {
   final Streams streams;
 
-  /** A stream's is kept under its head, and has that number. */
+  /** By slot, and with that number. */
   private final @Nullable Config[] newest;
+
+  /** The slots whose partitions have passed to others. */
+  private final BitSet ended = new BitSet();
+
+  private final int partitions;
 
   private final int replicas;
   private final LongSupplier clock;
@@ -22,8 +30,9 @@ public final class Configurations {
   private long wholeSince;
 
   Configurations(int partitions, int replicas, LongSupplier clock, Verdicts verdicts) {
-    newest = new Config[partitions];
+    this.partitions = partitions;
     streams = new Streams(partitions);
+    newest = new Config[streams.slots()];
 
     this.replicas = replicas;
     this.clock = clock;
@@ -44,16 +53,47 @@ public final class Configurations {
     }
     newest[config.partition()] = config;
 
-    if (known != null) {
+    if (known != null || config.origin() != null) {
       changes++;
       changed.set(config.partition());
     }
     int before = underReplicated;
-    underReplicated += lacking(config) - lacking(known);
+    underReplicated += lacking(config) - (ended.get(config.partition()) ? 0 : lacking(known));
+    ended.clear(config.partition());
     if (before > 0 && underReplicated == 0) {
       wholeSince = clock.getAsLong();
     }
     return true;
+  }
+
+  /** Gives it those of its partitions that had older owners, and returns these. */
+  List<Config> takePartitions(Config config) {
+    Map<Integer, Config> others = new TreeMap<>();
+    for (int partition : config.partitions().stream().toArray()) {
+      Config owner = of(partition);
+      if (owner == null
+          || (owner.partition() == config.partition()
+              && !Streams.isLone(config)
+              && !streams.isInOne(partition))) {
+        streams.give(partition, config);
+      } else if (owner.partition() != config.partition() && owner.version() <= config.version()) {
+        streams.give(partition, config);
+        others.put(owner.partition(), owner);
+      }
+    }
+    for (Config other : others.values()) {
+      underReplicated -= ended.get(other.partition()) ? 0 : lacking(other);
+      ended.set(other.partition());
+    }
+    return List.copyOf(others.values());
+  }
+
+  boolean hasEnded(int slot) {
+    return ended.get(slot);
+  }
+
+  @Nullable Config inSlot(int slot) {
+    return newest[slot];
   }
 
   private int lacking(@Nullable Config config) {
@@ -64,14 +104,18 @@ public final class Configurations {
   }
 
   public @Nullable Config of(int partition) {
-    return newest[streams.headOf(partition)];
+    return newest[streams.ownerOf(partition)];
   }
 
   public boolean hasChanged(int partition) {
-    return changed.get(streams.headOf(partition));
+    return changed.get(streams.ownerOf(partition));
   }
 
   public int partitions() {
+    return partitions;
+  }
+
+  int slots() {
     return newest.length;
   }
 

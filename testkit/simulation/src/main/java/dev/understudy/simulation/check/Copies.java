@@ -55,6 +55,13 @@ final class Copies {
       }
     }
 
+    /** What it has of a parent is what it has of the child's base, whether it knows that or not. */
+    void inherit(Copy parent, EntryId base) {
+      onLogged(base.index(), base.term(), parent.harms);
+      onApplied(base.index());
+      inDoubt = parent.inDoubt;
+    }
+
     /** A node that starts on a damaged disk has found a log that ends there. */
     void onFoundBesideDamage(EntryId end) {
       boolean isCut = end.term() != term ? end.term() < term : end.index() < index;

@@ -65,6 +65,12 @@ final class ExcusedLosses {
     stakes[partition] = null;
   }
 
+  /** Its partitions have come from a log that had lost writes, or from an image of before one. */
+  void excuse(int partition) {
+    lost[partition] = true;
+    anyLost = true;
+  }
+
   boolean hasLost(int partition) {
     return lost[partition];
   }

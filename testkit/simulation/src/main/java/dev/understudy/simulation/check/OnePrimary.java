@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** P2: no primary reads on its leases once a successor has committed, and no commit is undone. */
 final class OnePrimary {
+  private final int partitions;
   private final long[] newestTerm;
   private final long[] firstIndexOfTerm;
   private final long[] committedIndex;
@@ -14,11 +15,12 @@ final class OnePrimary {
   private final Verdicts verdicts;
   private final AtomicInteger started = new AtomicInteger();
 
-  OnePrimary(int partitions, ExcusedLosses losses, Verdicts verdicts) {
+  OnePrimary(Configurations configurations, ExcusedLosses losses, Verdicts verdicts) {
     this.losses = losses;
-    newestTerm = new long[partitions];
-    firstIndexOfTerm = new long[partitions];
-    committedIndex = new long[partitions];
+    partitions = configurations.partitions();
+    newestTerm = new long[configurations.slots()];
+    firstIndexOfTerm = new long[newestTerm.length];
+    committedIndex = new long[newestTerm.length];
     this.verdicts = verdicts;
   }
 
@@ -46,7 +48,7 @@ final class OnePrimary {
             "%s began its term at entry %s, although %s had been committed"
                 .formatted(NodeIds.processName(node), index, committedIndex[partition]));
       }
-      if (newestTerm[partition] == 0) {
+      if (newestTerm[partition] == 0 && config.origin() == null) {
         started.addAndGet(config.partitions().size());
       }
       newestTerm[partition] = entryTerm;
@@ -77,6 +79,6 @@ final class OnePrimary {
   }
 
   boolean allHaveStarted() {
-    return started.get() == newestTerm.length;
+    return started.get() >= partitions;
   }
 }

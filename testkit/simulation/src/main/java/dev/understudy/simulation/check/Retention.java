@@ -41,7 +41,7 @@ final class Retention {
   }
 
   void onManagersRestored() {
-    underImages.set(0, configurations.partitions());
+    underImages.set(0, configurations.slots());
   }
 
   void onConfigured(@Nullable Config before, Config config) {
@@ -124,7 +124,7 @@ final class Retention {
 
   /** A log keeper has nothing but its log. Comes before the copy is told. */
   void onReset(int partition, int node) {
-    Config newest = configurations.of(partition);
+    Config newest = configurations.inSlot(partition);
     Member former = newest == null ? null : newest.former(node);
     if (former != null
         && former.isLogKeeper()
@@ -138,9 +138,10 @@ final class Retention {
   }
 
   void onRemoved(int partition, int node) {
-    Config newest = configurations.of(partition);
+    Config newest = configurations.inSlot(partition);
     // The source of a recovery drops a copy that it cannot use.
     if (newest != null
+        && !configurations.hasEnded(partition)
         && (newest.member(node) != null
             ? !newest.isRecovering()
             : keepers.getOrDefault(partition, Map.of()).containsKey(node))) {

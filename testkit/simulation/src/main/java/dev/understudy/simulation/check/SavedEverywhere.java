@@ -19,7 +19,7 @@ final class SavedEverywhere {
 
   void onCommitted(Config used, long index, long term) {
     int partition = used.partition();
-    Config newest = configurations.of(partition);
+    Config newest = configurations.inSlot(partition);
     if (newest == null || used.version() > newest.version()) {
       verdicts.broken(
           "P1", partition, "a primary committed under " + used + ", which no manager has");

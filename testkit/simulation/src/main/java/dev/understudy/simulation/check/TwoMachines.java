@@ -30,15 +30,15 @@ final class TwoMachines {
 
   TwoMachines(Rules rules, Configurations configurations, Verdicts verdicts) {
     this.configurations = configurations;
-    committedNanos = new long[rules.partitions()];
-    waitedAtVersion = new long[rules.partitions()];
+    committedNanos = new long[configurations.slots()];
+    waitedAtVersion = new long[configurations.slots()];
     this.rules = rules;
     this.verdicts = verdicts;
   }
 
   void onCommitted(Config used, long index, long nanos) {
     int partition = used.partition();
-    Config newest = configurations.of(partition);
+    Config newest = configurations.inSlot(partition);
     // A deposed primary's late commit ends no wait at its successor.
     if (newest == null || newest.term() == used.term()) {
       if (hasWaited(partition, nanos)) {

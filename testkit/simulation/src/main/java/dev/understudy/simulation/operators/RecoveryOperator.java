@@ -93,7 +93,8 @@ public final class RecoveryOperator {
     Config config = config(partition);
     // Most waits end by themselves, and an operator is not always at hand.
     boolean inNoHurry = !isBeyondHelp(partition) || hasRunningMember(config);
-    if (!waits(config)
+    if (config.partitions().first() != partition
+        || !waits(config)
         || (inNoHurry && random.nextInt(LOOKS_PER_RECOVERY) != 0)
         || !isBeyondHelp(partition)) {
       lookLater(partition);
@@ -155,6 +156,7 @@ public final class RecoveryOperator {
     int partition = offer.partition();
     if (config(partition).partitions().first() != partition) {
       // Its stream is recovered as a whole, under its first partition.
+      lookLater(partition);
       return;
     } else if (!isBeyondHelp(partition)
         || processObserver.checkers.mayRevive(partition, offer.source())) {

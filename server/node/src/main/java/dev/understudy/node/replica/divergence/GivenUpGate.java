@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * The gate before anything is cut from a copy that predates a recovery (rule 7). An operator has
@@ -31,6 +32,9 @@ public final class GivenUpGate {
    * committed the rest.
    */
   private final Map<Integer, Long> superseded = new HashMap<>();
+
+  /** The logs that have ended, and whose copies have been set aside since. */
+  private final Set<Integer> endedAside = new HashSet<>();
 
   public GivenUpGate(ReplicaHost node) {
     this.node = node;
@@ -66,7 +70,9 @@ public final class GivenUpGate {
    * not, it is set aside first, and the partition is then taken up again.
    */
   public boolean mayDestroyAfter(long matchedIndex, Config config) {
-    if (isSettled(config)) {
+    if (!mayDestroyRemnants(config)) {
+      return false;
+    } else if (isSettled(config)) {
       return true;
     }
     int partition = config.partition();
@@ -91,6 +97,46 @@ public final class GivenUpGate {
             sharedIndex,
             sharedIndex < log.baseIndex() || hasStateApartFromLog(partition, sharedIndex),
             () -> onSetAside(config)));
+    return false;
+  }
+
+  /** They go as soon as the owner of their partitions gets a state here. */
+  private boolean mayDestroyRemnants(Config owner) {
+    boolean may = true;
+    for (int remnant : node.parts.state().regrouper().remnantsOf(owner.partition())) {
+      may &= remnant == owner.partition() || mayDestroyEnded(remnant, owner);
+    }
+    return may;
+  }
+
+  /**
+   * The same for what is left of a stream or lone partition that has ended. Nothing can say how
+   * much of it a later history shares, so it is set aside whole if that may lack any.
+   */
+  public boolean mayDestroyEnded(int number, Config owner) {
+    long lastTerm = endOf(number).term();
+    boolean isForgotten = owner.hasForgotten(node.self.node(), lastTerm);
+    if (endedAside.contains(number)
+        || lastTerm == 0
+        || !(lastTerm < owner.forcedAt() || isForgotten || node.divergences.contains(number))) {
+      return true;
+    } else if (underWay.add(number)) {
+      node.parts.env().reached("what a stream has left is set aside");
+      if (isForgotten) {
+        node.divergences.onDiverged(number, true);
+      }
+      files.save(
+          new GivenUpFiles.Part(
+              number,
+              UNKNOWN,
+              true,
+              () -> {
+                underWay.remove(number);
+                endedAside.add(number);
+                IntStream.of(node.endedLogs.ownersOf(number))
+                    .forEach(node.assignments::takeUpAgain);
+              }));
+    }
     return false;
   }
 

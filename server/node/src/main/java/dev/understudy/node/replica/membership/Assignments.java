@@ -18,7 +18,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.IntConsumer;
@@ -88,11 +87,15 @@ public final class Assignments {
 
   private boolean isNews(Config config) {
     Config known = configOf(config.partition());
-    return config.version() > (known == null ? registeredVersion : known.version());
+    return config.version() > (known == null ? registeredVersion : known.version())
+        && node.ownership.admits(config);
   }
 
   void adopt(Config config) {
-    node.learnStream(config);
+    if (!node.ownership.admits(config)) {
+      return;
+    }
+    node.ownership.learn(config);
     int partition = config.partition();
     Replica replica = byPartition.get(partition);
     if (!config.names(self.node())) {
@@ -112,11 +115,21 @@ public final class Assignments {
   /** Goes on with whatever has waited for {@link GivenUpGate}. */
   public void takeUpAgain(int partition) {
     Replica replica = byPartition.get(partition);
-    if (replica == null) {
-      adopt(Objects.requireNonNull(departed.get(partition)));
-    } else {
+    if (replica != null) {
       replica.onDurable();
+    } else if (departed.containsKey(partition)) {
+      adopt(departed.get(partition));
     }
+  }
+
+  /** Its partitions have passed to other numbers, whose versions fence it from now on. */
+  void end(int number) {
+    Replica replica = byPartition.get(number);
+    if (replica != null) {
+      retire(replica.config());
+    }
+    parts.managers().withdraw(number);
+    departed.remove(number);
   }
 
   /** A fresh start drops a log that does not go on from the state. */
@@ -134,7 +147,8 @@ public final class Assignments {
   private void depart(Config config, @Nullable Replica replica) {
     int partition = config.partition();
     Position end = node.stateOf(partition).recoverableEnd();
-    if (end == null || end.index() == 0) {
+    if ((end == null || end.index() == 0)
+        && parts.state().regrouper().remnantsOf(partition).isEmpty()) {
       delete(config);
       return;
     }

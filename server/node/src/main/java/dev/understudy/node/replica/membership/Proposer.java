@@ -118,9 +118,14 @@ public final class Proposer {
 
   /** Asks for the end of the term, whatever else has been asked. */
   public void insist(Kind kind, List<Member> subjects) {
-    if (outstanding == null || outstanding.kind() != kind) {
+    // A release to nobody else is for a regrouping, which may end the log at the commit point.
+    boolean isEnd = kind == Kind.RELEASE && subjects.equals(List.of(self));
+    Kind asked = isEnd ? Kind.END : kind;
+    if (outstanding == null || outstanding.kind() != asked) {
+      EntryId end = new EntryId(primary.term, replica.commitIndex());
+      Proposal.Basis basis = isEnd ? new Proposal.Basis(end, List.of(), Openings.NONE) : null;
       outstanding =
-          new Proposal(replica.partition, replica.config().version(), kind, subjects, null);
+          new Proposal(replica.partition, replica.config().version(), asked, subjects, basis);
       replica.node.parts.managers().propose(outstanding);
     }
   }

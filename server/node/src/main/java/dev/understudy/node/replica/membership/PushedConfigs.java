@@ -188,7 +188,10 @@ public final class PushedConfigs {
   /** A backup is never waited for: its primary sends it what it must know. */
   private void queue(Config config, @Nullable Config known) {
     int partition = config.partition();
-    node.learnStream(config);
+    if (!node.ownership.admits(config)) {
+      return;
+    }
+    node.ownership.learn(config);
     pending.put(partition, config);
     Primary primary = node.primaryOf(partition);
     boolean takesOver = primary == null && appointsThisNode(config);

@@ -241,7 +241,7 @@ public final class Followers implements Iterable<Follower> {
   }
 
   /** Whether every follower is a member in its named boot that gets each entry as it comes. */
-  boolean areSettled() {
+  public boolean areSettled() {
     for (Follower follower : all) {
       if (follower.role != Follower.Role.MEMBER
           || !follower.isLive()

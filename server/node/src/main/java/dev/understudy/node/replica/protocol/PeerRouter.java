@@ -61,7 +61,7 @@ final class PeerRouter implements Links.Listener {
       replica.onOpen(link, open);
       return;
     }
-    Config last = node.configOf(open.partition());
+    Config last = node.configOf(node.numberOf(open.news().config().partitions().first()));
     if (last != null) {
       link.send(node.newsOf(last));
     }

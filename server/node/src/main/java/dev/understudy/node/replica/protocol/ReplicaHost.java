@@ -13,7 +13,10 @@ import dev.understudy.node.replica.health.DiskTroubles;
 import dev.understudy.node.replica.health.StoppedReplicas;
 import dev.understudy.node.replica.health.WriteDelay;
 import dev.understudy.node.replica.membership.Assignments;
+import dev.understudy.node.replica.membership.EndedLogs;
 import dev.understudy.node.replica.membership.FailoverBacklog;
+import dev.understudy.node.replica.membership.LedLoads;
+import dev.understudy.node.replica.membership.Ownership;
 import dev.understudy.node.replica.membership.PushedConfigs;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
@@ -33,6 +36,9 @@ public final class ReplicaHost {
   final List<Long> provenBoots;
   public final Links links;
   public final Assignments assignments;
+  public final Ownership ownership;
+  public final EndedLogs endedLogs;
+  public final LedLoads ledLoads;
   public final PushedConfigs pushedConfigs;
   public final FailoverBacklog failoverBacklog;
   public final Divergences divergences = new Divergences(this);
@@ -54,7 +60,6 @@ public final class ReplicaHost {
   /** Set by a log keeper that takes no entry at all. It still answers takeovers. */
   public boolean isOverItsBound;
 
-  private final StreamNumbers streams = new StreamNumbers();
   private final long fullLogBytes;
   private long lastTicket;
 
@@ -95,6 +100,9 @@ public final class ReplicaHost {
     parts.switchboard().limitTails(() -> fullLogBytes - parts.log().unsyncedBytes());
     readBacks = new ReadBacks(owner.readBackBytes());
     self = parts.log().self();
+    ownership = new Ownership(this, onRouteChanged);
+    endedLogs = new EndedLogs(this);
+    ledLoads = new LedLoads(this);
     assignments = new Assignments(this, registeredVersion, onRouteChanged);
     failoverBacklog = owner.failoverBacklog(this);
     pushedConfigs = new PushedConfigs(this, registeredVersion, onRouteChanged);
@@ -106,21 +114,20 @@ public final class ReplicaHost {
     links = new Links(parts, new PeerRouter(this));
   }
 
-  /** Comes before anything else is done with a configuration. */
-  public void learnStream(Config config) {
-    if (config.stream() != null && streams.learn(config.partition(), config.partitions())) {
-      parts.state().onStream(config.partition(), config.partitions());
-    }
+  /** Whether that is the number of a replica which has one partition, and no stream. */
+  public boolean isLone(int number) {
+    return ownership.lastWordOn(number) == null;
   }
 
   /** The number that the partition's replica goes by: that of its stream, or else its own. */
   public int numberOf(int partition) {
-    return streams.numberOf(partition);
+    return ownership.numberOf(partition);
   }
 
   /** The latest configuration known here. */
   public @Nullable Config configOf(int partition) {
-    return pushedConfigs.latest(partition);
+    Config taken = pushedConfigs.latest(partition);
+    return taken == null ? ownership.lastWordOn(partition) : taken;
   }
 
   public @Nullable Primary primaryOf(int partition) {
@@ -144,6 +151,7 @@ public final class ReplicaHost {
     stoppedReplicas.onTick(nowNanos);
     assignments.reconsiderRelayed();
     waiting.onTick(nowNanos);
+    endedLogs.onTick(nowNanos);
   }
 
   /** The addresses that are known of these nodes. */

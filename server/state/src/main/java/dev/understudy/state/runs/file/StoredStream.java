@@ -1,8 +1,10 @@
 package dev.understudy.state.runs.file;
 
 import dev.understudy.protocol.PartitionRanges;
+import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.Records;
 import dev.understudy.state.machine.Position;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,17 +15,23 @@ import java.util.List;
  *
  * @param low every section through this entry is in them
  * @param high no section after this entry is
+ * @param ancestors the low position holds only once these have been applied too, in this order
  */
-public record StoredStream(int number, PartitionRanges partitions, Position low, Position high) {
+public record StoredStream(
+    int number, PartitionRanges partitions, Position low, Position high, List<Ancestor> ancestors) {
+  private static final Codec<List<Ancestor>> ANCESTORS =
+      Records.listOf(Records.codec(Ancestor.class));
+
   /** That of a copy, or of an empty state. */
   public static StoredStream exactlyAt(int number, PartitionRanges partitions, Position position) {
-    return new StoredStream(number, partitions, position, position);
+    return new StoredStream(number, partitions, position, position, List.of());
   }
 
   public void encode(Encoder out) {
     out.putVar(number).putVar(partitions.runs().size());
     partitions.runs().forEach(range -> out.putVar(range.first()).putVar(range.count()));
     out.putVar(low.index()).putVar(low.term()).putVar(high.index()).putVar(high.term());
+    ANCESTORS.encode(ancestors, out);
   }
 
   static StoredStream decode(Decoder in) {
@@ -38,6 +46,7 @@ public record StoredStream(int number, PartitionRanges partitions, Position low,
         number,
         new PartitionRanges(ranges),
         new Position(in.getVar(), in.getVar()),
-        new Position(in.getVar(), in.getVar()));
+        new Position(in.getVar(), in.getVar()),
+        ANCESTORS.decode(in));
   }
 }
