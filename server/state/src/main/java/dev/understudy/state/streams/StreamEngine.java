@@ -15,6 +15,7 @@ import dev.understudy.state.runs.file.Ancestor;
 import dev.understudy.state.runs.file.StoredRuns;
 import dev.understudy.state.runs.file.StoredStream;
 import dev.understudy.state.work.ProcessDamage;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,7 +24,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -145,15 +145,24 @@ public final class StreamEngine implements Engine {
         cede(parent, partitions);
       }
     }
-    Predicate<Ancestor> isOfUse =
-        each -> !each.isEmpty() && (!each.isLone() || partitions.contains(each.number()));
+
     StoredStream row =
-        new StoredStream(number, partitions, base, base, lineage.stream().filter(isOfUse).toList());
-    StreamState child =
-        new StreamState(runs, logs, row, terms, unapplied.stream().filter(isOfUse).toList());
+        new StoredStream(number, partitions, base, base, inOrder(lineage, partitions));
+    StreamState child = new StreamState(runs, logs, row, terms, inOrder(unapplied, partitions));
     states.put(number, child);
     runs.catalog.list(row, () -> {});
     return child;
+  }
+
+  /**
+   * Parents may share some ancestors and not others. A later log of a partition ends in a later
+   * term.
+   */
+  private static List<Ancestor> inOrder(Set<Ancestor> all, PartitionRanges partitions) {
+    return all.stream()
+        .filter(each -> !each.isEmpty() && (!each.isLone() || partitions.contains(each.number())))
+        .sorted(Comparator.comparingLong(each -> each.through().term()))
+        .toList();
   }
 
   /** The next {@link #syncErasures} also saves the streams that have begun. */

@@ -84,8 +84,11 @@ final class Streams {
         new Stay(inSlot.version(), inSlot.partition(), isLone(inSlot), stays[partition]);
   }
 
-  /** The slot that has the partition now. */
+  /** The slot that has the partition now. It also takes a stream's number. */
   int ownerOf(int partition) {
+    if (partition >= stays.length) {
+      return slotOf(partition);
+    }
     Stay stay = stays[partition];
     return stay == null ? partition : stay.slot;
   }
