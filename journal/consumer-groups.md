@@ -43,9 +43,9 @@ Holding writers back for a group that nobody reads would turn a forgotten group 
 
 ## After a recovery
 
-The position goes back with the events, so the partition cannot know what had been delivered. A consumer could know, but only with a cursor for each partition that outlasts its restarts. Instead the row holds the version up to which consumers have heard of recoveries, and the primary compares that with its configuration. That also tells of a recovery that took nothing back. Until a consumer has heard, the row holds -1 there, which [outlasts a switch](bugs/switch-hides-a-recovery-from-a-group.md).
+The position goes back with the events, so the partition cannot know what had been delivered. A consumer could know, but only with a cursor for each partition that outlasts its restarts. Instead the partition counts its recoveries, and the group's row holds how many its consumers have heard of. That also tells of a recovery that took nothing back, and [outlasts a switch](bugs/switch-hides-a-recovery-from-a-group.md).
 
-A recovery can take back the group's creation. The partition of the group's name says whether it exists, and consumers put the row back wherever else it is lacking. If that partition lacks it too, a creation first asks all others, so that it knows a lost group from a new one [before it writes any row](bugs/group-made-again-hides-a-recovery.md).
+A recovery can take back the group's creation. The partition of the group's name says whether it exists, [or any other while that is down](bugs/consumers-await-the-home-partition.md), and consumers put the row back wherever else it is lacking. Nothing tells a lost group from a new one, so a new row has heard of no recovery.
 
 ## What it costs
 

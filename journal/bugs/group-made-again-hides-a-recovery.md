@@ -6,7 +6,7 @@
 
 **Cause.** A creation learned that the group had existed only by writing its rows, and the new rows already counted the recovery as known.
 
-**Fix.** It first reads whether any partition has the group. If so, no row that it makes counts a recovery as known. A Java consumer logs an error when its group is gone.
+**Fix.** No new row [counts a recovery as known](switch-hides-a-recovery-from-a-group.md). A Java consumer logs an error when its group is gone.
 
 **Not chosen.** Starting at the oldest event in spite of `$`: two workers that create a new group at once look the same, and would get a day of old events. Letting consumers put the group back: they could undo a `destroy` that is under way.
 

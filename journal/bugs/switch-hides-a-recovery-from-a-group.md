@@ -6,8 +6,10 @@
 
 **Cause.** A primary knew of an untold recovery only from its own configuration, which does not move with the data.
 
-**Fix.** The primary stores in the group's row that a recovery is untold. So does a consumer that puts a lacking row back, since only a recovery removes one. A backup that was taken during a creation can lack one too, and its consumers are then told without need.
+**A first fix** stored in the group's row that a recovery was untold. That left every case in which the recovery had taken the row: a group that was created again only after the switch, or whose partitions were all emptied, looked new and was told nothing.
 
-**What remains.** If the partition of the group's name was emptied, and the group is created again only after the switch, that looks like a creation that was interrupted. Its consumers get all events that the cluster has, or those from then on with `$`, and hear of the recovery only as `NOGROUP`. So do those of a group whose partitions were all emptied. `aGroupIsToldThoughAllPartitionsWereEmptied` and `aGroupIsToldThoughItIsCreatedAgainOnlyAfterASwitch` show that, and are expected to fail.
+**Fix.** A partition counts its recoveries in a row of its own, which moves with the data. A group's row says of how many its consumers have heard, and a new row has heard of none. That replaced three further kinds of start, and a round of questions before each creation.
 
-**Test.** `ConsumersAfterARecoveryTest.aRecoveryOfWhichNobodyHasHeardOutlastsASwitch`.
+**Cost.** A group that really is new is also told, once, of recoveries and a forced promotion from before it. Asking whether some partition has never been recovered would spare most of those. But workers repeat their creation during an outage, so they would ask just before the primary has counted.
+
+**Test.** `ConsumersAfterARecoveryTest.aRecoveryOfWhichNobodyHasHeardOutlastsASwitch`, `aGroupIsToldThoughAllPartitionsWereEmptied`, `aGroupIsToldThoughItIsCreatedAgainOnlyAfterASwitch` and `orAfterBoth`.

@@ -99,7 +99,7 @@ final class ConsumersCommand {
         cluster.<Boolean>awaitGroups(
             (admin, then, failed) ->
                 admin.store(
-                    group, settings, GroupCommand.Start.AGAIN, () -> then.accept(true), failed));
+                    group, settings, GroupCommand.Start.OLDEST, () -> then.accept(true), failed));
       }
       System.out.printf(
           "%s: --ack-within %d --retry-for %d --hold-for %d%n",

@@ -94,10 +94,16 @@ public final class RemoteEvents<E> {
     if (threads < 1) {
       throw new IllegalArgumentException("a consumer needs at least one thread");
     }
-    cluster.<Boolean>awaitGroups(
-        (admin, created, failed) ->
-            admin.create(
-                group, GroupSettings.DEFAULTS, GroupCommand.Start.OLDEST, created, failed));
+    boolean exists =
+        cluster.awaitGroups(
+            (admin, then, failed) ->
+                admin.find(group, settings -> then.accept(settings != null), failed));
+    if (!exists) {
+      cluster.<Boolean>awaitGroups(
+          (admin, created, failed) ->
+              admin.create(
+                  group, GroupSettings.DEFAULTS, GroupCommand.Start.OLDEST, created, failed));
+    }
     return cluster.onLoop(() -> new GroupConsumer(this, group, threads, handler));
   }
 

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.client.Client;
 import dev.understudy.emulator.Machine;
-import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.operations.OperatorMessage.AskPartition;
 import dev.understudy.protocol.operations.OperatorMessage.PartitionStatus;
@@ -29,8 +28,6 @@ class ConsumersAfterARecoveryTest {
 
   /** It draws four nodes, so that one partition can outlive another. */
   private static final long SEED = 4;
-
-  private static final String NOBODY_IS_TOLD = "^told of .* but was: <\\[\\]>";
 
   private static Set<Integer> membersOf(TwoRegions.Region region, int partition) {
     PartitionStatus status = region.ask(new AskPartition(partition), PartitionStatus.class);
@@ -69,7 +66,7 @@ class ConsumersAfterARecoveryTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"OLDEST", "NOW"})
+  @EnumSource
   void aGroupThatIsCreatedAgainIsToldThatItsHomeWasEmptied(GroupCommand.Start start) {
     try (TwoRegions regions = new TwoRegions(SEED, PARTITIONS, 1)) {
       TwoRegions.Region source = regions.source;
@@ -123,15 +120,40 @@ class ConsumersAfterARecoveryTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a group that no partition has looks new", with = NOBODY_IS_TOLD)
   void aGroupIsToldThoughAllPartitionsWereEmptied() {
     assertToldOnceCreatedAgain(1, false);
   }
 
   @Test
-  @ExpectedToFail(value = "it looks like a creation that was interrupted", with = NOBODY_IS_TOLD)
   void aGroupIsToldThoughItIsCreatedAgainOnlyAfterASwitch() {
     assertToldOnceCreatedAgain(PARTITIONS, true);
+  }
+
+  @Test
+  void orAfterBoth() {
+    assertToldOnceCreatedAgain(1, true);
+  }
+
+  @Test
+  void aConsumerStartsWhileTheHomeIsDown() {
+    try (TwoRegions regions = new TwoRegions(SEED, PARTITIONS, 1)) {
+      TwoRegions.Region source = regions.source;
+      Client client = regions.clientOf(source);
+      create(client, GroupCommand.Start.OLDEST);
+      regions.run(ofSeconds(2));
+      List<Integer> down = source.loseMembers(HOME);
+      assertTrue(down.size() < PARTITIONS);
+      addToEachKey(regions, client, 1);
+
+      TestConsumer consumer =
+          new TestConsumer(client, Kind.HANDLER, TwoRegions.SERVICE.description());
+      regions.run(ofSeconds(10));
+
+      for (int key = 0; key < Tokens.KEYS; key++) {
+        boolean isDown = down.contains(Partitioning.partitionOf("" + key, PARTITIONS));
+        assertEquals(isDown ? List.of() : List.of(1L), consumer.valuesOf("" + key));
+      }
+    }
   }
 
   private static void assertToldOnceCreatedAgain(int partitions, boolean switches) {

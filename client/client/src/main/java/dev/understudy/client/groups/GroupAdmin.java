@@ -3,6 +3,7 @@ package dev.understudy.client.groups;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.understudy.client.Outcome;
+import dev.understudy.env.Environment;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.service.consumers.GroupCommand;
 import dev.understudy.service.consumers.GroupCommand.Describe;
@@ -10,6 +11,7 @@ import dev.understudy.service.consumers.GroupSettings;
 import java.util.PrimitiveIterator;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates and destroys consumer groups. Every partition has a row for each, and a group exists once
@@ -21,10 +23,15 @@ import java.util.stream.IntStream;
 public final class GroupAdmin {
   private static final int OPEN_CALLS = 256;
 
+  /** So long a search waits for one partition before it also asks the next. */
+  private static final long SILENCE_NANOS = 500_000_000;
+
+  private final Environment env;
   private final ClusterAccess cluster;
   private final Consumer<String> whenDestroyed;
 
-  GroupAdmin(ClusterAccess cluster, Consumer<String> whenDestroyed) {
+  GroupAdmin(Environment env, ClusterAccess cluster, Consumer<String> whenDestroyed) {
+    this.env = env;
     this.cluster = cluster;
     this.whenDestroyed = whenDestroyed;
   }
@@ -34,6 +41,14 @@ public final class GroupAdmin {
         new Describe(GroupCommand.requireName(group)),
         body -> then.accept(Describe.Answer.CODEC.fromBytes(body)),
         failed);
+  }
+
+  /**
+   * Gives a consumer the group's settings, or null if there is no such group. While the home is
+   * silent any other partition's row will do, so that one that is down holds up only its own keys.
+   */
+  public void find(String group, Consumer<@Nullable GroupSettings> then, Consumer<String> failed) {
+    new Search(new Describe(GroupCommand.requireName(group)), then, failed).ask(0);
   }
 
   /** Tells whether the group is new. One that exists stays as it is. */
@@ -51,19 +66,7 @@ public final class GroupAdmin {
           } else if (found.groups() >= GroupCommand.MOST_GROUPS) {
             failed.accept("a cluster has at most " + GroupCommand.MOST_GROUPS + " consumer groups");
           } else {
-            // If a recovery has emptied the home, the consumers are still to hear of each loss.
-            boolean[] wasThere = {false};
-            inOthers(
-                new Describe(group),
-                body -> wasThere[0] |= Describe.Answer.CODEC.fromBytes(body).settings() != null,
-                () ->
-                    store(
-                        group,
-                        settings,
-                        wasThere[0] ? start.again() : start,
-                        () -> then.accept(true),
-                        failed),
-                failed);
+            store(group, settings, start, () -> then.accept(true), failed);
           }
         },
         failed);
@@ -76,8 +79,8 @@ public final class GroupAdmin {
       GroupCommand.Start start,
       Runnable then,
       Consumer<String> failed) {
-    GroupCommand create = creation(group, settings, start);
-    inOthers(create, body -> {}, () -> atHome(create, body -> then.run(), failed), failed);
+    GroupCommand create = new GroupCommand.Create(group, settings, start);
+    inOthers(create, () -> atHome(create, body -> then.run(), failed), failed);
   }
 
   /** Tells whether there was such a group. */
@@ -90,21 +93,16 @@ public final class GroupAdmin {
                 destroy,
                 body -> {
                   whenDestroyed.accept(group);
-                  inOthers(
-                      destroy, unused -> {}, () -> then.accept(found.settings() != null), failed);
+                  inOthers(destroy, () -> then.accept(found.settings() != null), failed);
                 },
                 failed),
         failed);
   }
 
-  /** For a group whose home has it. */
+  /** For a group that has been found. */
   void repair(String group, GroupSettings settings, IntStream lacking, Runnable ended) {
-    GroupCommand create = creation(group, settings, GroupCommand.Start.LOST);
-    new Sweep(create, lacking, body -> {}, ended, reason -> ended.run()).goOn();
-  }
-
-  private GroupCommand creation(String group, GroupSettings settings, GroupCommand.Start start) {
-    return new GroupCommand.Create(group, settings, start, cluster.switchboard().cluster());
+    GroupCommand create = new GroupCommand.Create(group, settings, GroupCommand.Start.OLDEST);
+    new Sweep(create, lacking, ended, reason -> ended.run()).goOn();
   }
 
   private int homeOf(GroupCommand command) {
@@ -115,11 +113,10 @@ public final class GroupAdmin {
     call(homeOf(command), command, then, failed);
   }
 
-  private void inOthers(
-      GroupCommand command, Consumer<byte[]> each, Runnable then, Consumer<String> failed) {
+  private void inOthers(GroupCommand command, Runnable then, Consumer<String> failed) {
     int home = homeOf(command);
     IntStream others = IntStream.range(0, cluster.routes().partitions()).filter(at -> at != home);
-    new Sweep(command, others, each, then, failed).goOn();
+    new Sweep(command, others, then, failed).goOn();
   }
 
   private void call(
@@ -140,25 +137,56 @@ public final class GroupAdmin {
         });
   }
 
-  /** Runs a command in some partitions, and shows each result. It ends once no call is open. */
+  private final class Search {
+    private final Describe question;
+    private final Consumer<@Nullable GroupSettings> then;
+    private final Consumer<String> failed;
+    private boolean isOver;
+
+    Search(Describe question, Consumer<@Nullable GroupSettings> then, Consumer<String> failed) {
+      this.question = question;
+      this.then = then;
+      this.failed = failed;
+    }
+
+    /** Only the home can say that there is no group, or fail the search. */
+    void ask(int behindHome) {
+      int partitions = cluster.routes().partitions();
+      if (isOver || behindHome >= partitions) {
+        return;
+      }
+      boolean isHome = behindHome == 0;
+      env.schedule(SILENCE_NANOS, () -> ask(behindHome + 1));
+      call(
+          (homeOf(question) + behindHome) % partitions,
+          question,
+          body -> {
+            GroupSettings settings = Describe.Answer.CODEC.fromBytes(body).settings();
+            endIf(isHome || settings != null, () -> then.accept(settings));
+          },
+          reason -> endIf(isHome, () -> failed.accept(reason)));
+    }
+
+    private void endIf(boolean decides, Runnable outcome) {
+      if (decides && !isOver) {
+        isOver = true;
+        outcome.run();
+      }
+    }
+  }
+
+  /** Runs a command in some partitions. It ends once no call is open. */
   private final class Sweep {
     private final GroupCommand command;
     private final PrimitiveIterator.OfInt left;
-    private final Consumer<byte[]> each;
     private final Runnable then;
     private final Consumer<String> failed;
     private String failure = "";
     private int open;
 
-    Sweep(
-        GroupCommand command,
-        IntStream partitions,
-        Consumer<byte[]> each,
-        Runnable then,
-        Consumer<String> failed) {
+    Sweep(GroupCommand command, IntStream partitions, Runnable then, Consumer<String> failed) {
       this.command = command;
       left = partitions.iterator();
-      this.each = each;
       this.then = then;
       this.failed = failed;
     }
@@ -169,10 +197,7 @@ public final class GroupAdmin {
         call(
             partition,
             command,
-            body -> {
-              each.accept(body);
-              onEnded("");
-            },
+            body -> onEnded(""),
             reason -> onEnded("partition " + partition + ": " + reason));
       }
       if (open == 0 && failure.isEmpty()) {

@@ -123,13 +123,13 @@ public final class GroupReader {
 
   private void checkGroup(Consumer<GroupSettings> then, Consumer<String> failed) {
     if (ending == null) {
-      all.admin.describe(
+      all.admin.find(
           group,
-          found -> {
-            if (found.settings() == null) {
+          settings -> {
+            if (settings == null) {
               onNoGroup();
             } else if (ending == null) {
-              then.accept(found.settings());
+              then.accept(settings);
             }
           },
           failed);

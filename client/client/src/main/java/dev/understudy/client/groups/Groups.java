@@ -53,7 +53,7 @@ public final class Groups {
   public Groups(Environment env, ClusterAccess cluster) {
     this.env = env;
     this.cluster = cluster;
-    admin = new GroupAdmin(cluster, this::onDestroyed);
+    admin = new GroupAdmin(env, cluster, this::onDestroyed);
   }
 
   /** Throws {@link IllegalArgumentException} for a bad name, or if there are too many readers. */

@@ -36,8 +36,8 @@ public sealed interface GroupCommand {
 
   String group();
 
-  /** Takes the index and the term of its entry, or zeros in a read. */
-  byte[] runOn(SystemRows store, long index, long term);
+  /** Takes the index of its entry, or 0 in a read. */
+  byte[] runOn(SystemRows store, long index);
 
   default boolean isWrite() {
     return !(this instanceof Describe || this instanceof ListSetAside);
@@ -51,7 +51,7 @@ public sealed interface GroupCommand {
     }
 
     @Override
-    public byte[] runOn(SystemRows store, long index, long term) {
+    public byte[] runOn(SystemRows store, long index) {
       GroupRow row = new GroupRows(store, group).get();
       return Answer.CODEC.toBytes(
           new Answer(row == null ? null : row.settings(), GroupRows.all(store).size()));
@@ -61,40 +61,23 @@ public sealed interface GroupCommand {
   /** Where a partition begins a group. It is logged by position. */
   enum Start {
     OLDEST,
-    NOW,
-    /** At the oldest, in a partition that may have lost the group. No recovery counts as known. */
-    AGAIN,
-    /** The same, but behind the events so far. */
-    NOW_AGAIN,
-    /** At the oldest, in a partition that has lost it, maybe before its data came here. */
-    LOST;
-
-    /** The start for a group that some partition has had before. */
-    public Start again() {
-      return this == NOW ? NOW_AGAIN : AGAIN;
-    }
+    NOW
   }
 
-  /** Where the group exists, it changes only the settings. */
-  record Create(String group, GroupSettings settings, Start start, long cluster)
-      implements GroupCommand {
+  /**
+   * Where the group exists, it changes only the settings. A new row has heard of no loss, since one
+   * may have taken an earlier row of its name.
+   */
+  record Create(String group, GroupSettings settings, Start start) implements GroupCommand {
     @Override
-    public byte[] runOn(SystemRows store, long index, long term) {
+    public byte[] runOn(SystemRows store, long index) {
       GroupRows rows = new GroupRows(store, group);
       GroupRow row = rows.get();
       if (row != null) {
         rows.put(row.with(settings, row.position()));
       } else {
-        boolean isFromNow = start == Start.NOW || start == Start.NOW_AGAIN;
-        Cursor through = isFromNow ? EventFinder.latestIn(store) : EventRows.START;
-        GroupPosition position = new GroupPosition(through, List.of());
-        long knownVersion =
-            switch (start) {
-              case OLDEST, NOW -> term;
-              case AGAIN, NOW_AGAIN -> 0;
-              case LOST -> GroupRow.UNTOLD;
-            };
-        rows.put(new GroupRow(index, settings, position, cluster, knownVersion));
+        Cursor through = start == Start.NOW ? EventFinder.latestIn(store) : EventRows.START;
+        rows.put(new GroupRow(index, settings, new GroupPosition(through, List.of()), 0, 0));
       }
       return new byte[0];
     }
@@ -102,7 +85,7 @@ public sealed interface GroupCommand {
 
   record Destroy(String group) implements GroupCommand {
     @Override
-    public byte[] runOn(SystemRows store, long index, long term) {
+    public byte[] runOn(SystemRows store, long index) {
       new GroupRows(store, group).removeAll();
       return new byte[0];
     }
@@ -113,7 +96,7 @@ public sealed interface GroupCommand {
     private static final int ENOUGH_BYTES = 128 << 10;
 
     @Override
-    public byte[] runOn(SystemRows store, long index, long term) {
+    public byte[] runOn(SystemRows store, long index) {
       GroupRows rows = new GroupRows(store, group);
       List<GroupRows.Note> notes = rows.notesAfter(passed);
       List<SetAsideEvent> found = new ArrayList<>();
@@ -132,7 +115,7 @@ public sealed interface GroupCommand {
   /** Has set-aside events delivered again, or discards them. */
   record Resolve(String group, List<Named> events, boolean retries) implements GroupCommand {
     @Override
-    public byte[] runOn(SystemRows store, long index, long term) {
+    public byte[] runOn(SystemRows store, long index) {
       GroupRows rows = new GroupRows(store, group);
       for (Named event : events) {
         GroupRows.Note note = rows.noteOf(event.key, event.cursor);

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupRows {
   private static final byte[] SPACE = SystemGroups.ofPartition(SystemGroups.Space.CONSUMERS);
+  private static final byte[] RECOVERIES = {(byte) Kind.RECOVERIES.ordinal()};
   private static final int LONGEST_TAIL_BYTES = Integer.BYTES + 2 * Long.BYTES;
 
   /** Names hold the ordinal. */
@@ -36,7 +37,9 @@ public final class GroupRows {
     SET_ASIDE,
     /** That event's value, which is apart so that counting them reads little. */
     SET_ASIDE_VALUE,
-    DROPPED
+    DROPPED,
+    /** The one row of {@link Recoveries}, whose name is only this. */
+    RECOVERIES
   }
 
   /** A set-aside event, but for its value. */
@@ -64,6 +67,7 @@ public final class GroupRows {
   /** Whether a row of the space belongs in that partition, when its parent is divided. */
   public static boolean belongsIn(byte[] row, int partition, int partitions) {
     return row[0] == Kind.GROUP.ordinal()
+        || Arrays.equals(row, RECOVERIES)
         || Partitioning.partitionOfHash(ByteBuffer.wrap(row).getInt(2 + row[1]), partitions)
             == partition;
   }
@@ -81,6 +85,15 @@ public final class GroupRows {
               return true;
             });
     return found;
+  }
+
+  public static Recoveries recoveriesIn(SystemRows store) {
+    byte[] value = store.system(SPACE).get(RECOVERIES);
+    return value == null ? Recoveries.NONE : Recoveries.CODEC.fromBytes(value);
+  }
+
+  public static void put(SystemRows store, Recoveries recoveries) {
+    store.system(SPACE).put(RECOVERIES, Recoveries.CODEC.toBytes(recoveries));
   }
 
   /** Removes all that any group keeps of a key. */

@@ -7,6 +7,7 @@ import dev.understudy.node.replica.due.PrimaryTerm;
 import dev.understudy.protocol.GroupLag;
 import dev.understudy.protocol.wire.Family;
 import dev.understudy.protocol.wire.Hello;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.consumers.ConsumerMessage;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -84,6 +85,10 @@ public final class ConsumerGroups {
 
   long cluster() {
     return parts.switchboard().cluster();
+  }
+
+  boolean mayHaveGroups() {
+    return parts.switchboard().level() >= Levels.THIRD;
   }
 
   GroupQueue queueOf(String name) {

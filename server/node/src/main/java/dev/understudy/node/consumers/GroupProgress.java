@@ -74,7 +74,7 @@ final class GroupProgress {
   private long toldDropped;
   private boolean tookBack;
   private long knownCluster;
-  private long knownVersion;
+  private long heardRecoveries;
 
   /** Whether a consumer has been given the loss, and has not said that it has heard. */
   private boolean isLossOut;
@@ -89,16 +89,8 @@ final class GroupProgress {
     through = row.position().through();
     next = stored.next();
     knownCluster = row.knownCluster();
-    knownVersion = row.knownVersion();
-    tookBack =
-        stored.missesPromotion()
-            || knownVersion == GroupRow.UNTOLD
-            || term.forcedAt() > (knownCluster == queue.all.cluster() ? knownVersion : 0);
-    if (tookBack && knownVersion != GroupRow.UNTOLD) {
-      // A cluster that takes over knows nothing of this one's recoveries.
-      knownVersion = GroupRow.UNTOLD;
-      onMoved();
-    }
+    heardRecoveries = row.heardRecoveries();
+    tookBack = stored.missesPromotion() || heardRecoveries != owner.recoveries;
     queue.partitions.put(partition(), this);
     row.position().lagging().forEach(owed -> open(owed.key(), false, owed.after()).update());
     onCommittedThrough(owner.latest);
@@ -315,7 +307,7 @@ final class GroupProgress {
                     createdIndex,
                     position,
                     knownCluster,
-                    knownVersion,
+                    heardRecoveries,
                     toldDropped,
                     unsaved.subList(0, savingOutcomes))
                 .encode());
@@ -369,7 +361,7 @@ final class GroupProgress {
     if (loss.tookBack() && isLossOut) {
       tookBack = false;
       knownCluster = queue.all.cluster();
-      knownVersion = term.forcedAt();
+      heardRecoveries = owner.recoveries;
     }
     queue.withdrawLoss(this);
     offerLoss();

@@ -12,6 +12,7 @@ import dev.understudy.service.consumers.GroupRows;
 import dev.understudy.service.events.EventRows;
 import dev.understudy.service.events.StoredEvent;
 import dev.understudy.service.rows.SystemGroups;
+import dev.understudy.state.machine.CountRecovery;
 import dev.understudy.state.machine.ListGroups;
 import dev.understudy.state.machine.ManageGroup;
 import dev.understudy.state.machine.RestoreStep;
@@ -37,6 +38,9 @@ final class PartitionGroups implements SystemWork {
 
   /** The last event that it has seen commit. */
   Cursor latest = Cursor.OLDEST;
+
+  /** How many the partition has had, as of the last listing. */
+  long recoveries;
 
   private final ConsumerGroups all;
   private final ArrayDeque<Entry> uncommitted = new ArrayDeque<>(0);
@@ -109,7 +113,17 @@ final class PartitionGroups implements SystemWork {
     }
   }
 
-  private void take(List<ListGroups.Group> stored) {
+  private void take(ListGroups.Found found) {
+    if (!found.recoveries().include(all.cluster(), term.forcedAt()) && all.mayHaveGroups()) {
+      // A group must not go on before its consumers can be told.
+      if (term.canRun()) {
+        term.log(new CountRecovery(all.cluster(), term.forcedAt()).encode());
+      }
+      listAgain();
+      return;
+    }
+    List<ListGroups.Group> stored = found.groups();
+    recoveries = found.recoveries().count();
     isListed = true;
     all.queues.values().forEach(queue -> queue.restsIn.clear(term.partition()));
     List<GroupProgress> former = groups;

@@ -7,6 +7,7 @@ import dev.understudy.service.schema.Schema;
 import dev.understudy.state.machine.AskLandmarks;
 import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.CheckStates;
+import dev.understudy.state.machine.CountRecovery;
 import dev.understudy.state.machine.Deliver;
 import dev.understudy.state.machine.EraseKey;
 import dev.understudy.state.machine.ExpireEvents;
@@ -121,6 +122,8 @@ interface SystemHandler {
               Reading.of(by, machine, rows -> read.runOn(rows, EventQueryHandler.keysOf(by)));
     } else if (command instanceof SavePosition save) {
       return onRows(save::runOn);
+    } else if (command instanceof CountRecovery count) {
+      return onRows(count::runOn);
     } else if (command instanceof Fire fire) {
       return new FireHandler(fire);
     } else if (command instanceof Deliver deliver) {

@@ -7,6 +7,7 @@ import dev.understudy.protocol.wire.Records;
 import dev.understudy.service.consumers.GroupPosition;
 import dev.understudy.service.consumers.GroupRow;
 import dev.understudy.service.consumers.GroupRows;
+import dev.understudy.service.consumers.Recoveries;
 import dev.understudy.service.events.EventFinder;
 import dev.understudy.service.rows.SystemRows;
 import java.util.ArrayList;
@@ -17,10 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads what a primary must know of its partition's consumer groups. It takes its cluster's id. */
 public record ListGroups(long cluster) implements SystemCommand {
-  public static final Codec<List<Group>> RESULT = Records.listOf(Records.codec(Group.class));
+  public static final Codec<Found> RESULT = Records.codec(Found.class);
 
   /** Further keys are listed once these are done. */
   private static final int ENOUGH_RETRIED_CHARS = 32 << 10;
+
+  public record Found(Recoveries recoveries, List<Group> groups) {}
 
   /**
    * One of them.
@@ -55,7 +58,7 @@ public record ListGroups(long cluster) implements SystemCommand {
                       rows.dropped(),
                       row.knownCluster() != cluster && wasPromotedByForce(store)));
             });
-    return RESULT.toBytes(groups);
+    return RESULT.toBytes(new Found(GroupRows.recoveriesIn(store), groups));
   }
 
   private static List<GroupPosition.Owed> retriedIn(List<GroupRows.Note> notes) {

@@ -15,6 +15,6 @@ public record ManageGroup(GroupCommand command) implements SystemCommand {
 
   /** The entry is null in a read. */
   public byte[] runOn(SystemRows rows, @Nullable Entry entry) {
-    return command.runOn(rows, entry == null ? 0 : entry.index(), entry == null ? 0 : entry.term());
+    return command.runOn(rows, entry == null ? 0 : entry.index());
   }
 }

@@ -21,7 +21,7 @@ public record SavePosition(
     long createdIndex,
     GroupPosition position,
     long knownCluster,
-    long knownVersion,
+    long heardRecoveries,
     long toldDropped,
     List<Outcome> outcomes)
     implements SystemCommand {
@@ -36,7 +36,7 @@ public record SavePosition(
     GroupRows rows = new GroupRows(store, group);
     GroupRow row = rows.get();
     if (row != null && row.createdIndex() == createdIndex) {
-      rows.put(new GroupRow(createdIndex, row.settings(), position, knownCluster, knownVersion));
+      rows.put(new GroupRow(createdIndex, row.settings(), position, knownCluster, heardRecoveries));
       if (toldDropped > 0) {
         rows.onToldOfDropped(toldDropped);
       }

@@ -20,6 +20,7 @@ final class SystemCodec {
           kind("EXP1", ExpireEvents.class),
           kind(GroupCommand.LETTERS, ManageGroup.class, ManageGroup.CODEC),
           kind("POS1", SavePosition.class),
+          kind("REC1", CountRecovery.class),
           kind("OWD1", ReadOwed.class),
           kind("GRS1", ListGroups.class),
           kind("DUE1", ListDue.class),

@@ -28,6 +28,7 @@ public sealed interface SystemCommand
         ListGroups,
         ReadOwed,
         SavePosition,
+        CountRecovery,
         Deliver,
         Settle,
         ListBacklogs,

@@ -117,11 +117,7 @@ public final class GroupDeliveries {
         entry.write() == null || effect == null || effect.length() == 0
             ? null
             : SystemCommand.in(entry.write());
-    if (command instanceof ManageGroup manage
-        && manage.command() instanceof GroupCommand.Create create) {
-      // A group that is created anew has got nothing.
-      followed.tookBackSeen &=
-          create.start() != GroupCommand.Start.OLDEST || followed.createdIndex < entry.index();
+    if (command instanceof ManageGroup manage && manage.command() instanceof GroupCommand.Create) {
       followed.createdIndex = Math.min(followed.createdIndex, entry.index());
     } else if (command instanceof SavePosition save) {
       onSaved(partition, save);
