@@ -1,4 +1,5 @@
 package dev.understudy.service.call;
+import org.jspecify.annotations.Nullable;
 
 import dev.understudy.api.ServiceException;
 import dev.understudy.protocol.Write;
@@ -19,8 +20,7 @@ public final class Results {
   private Results() {}
 
   /** Starts a result, which the returned value should follow. */
-  static Encoder returned(int roomBytes) {
-    return new Encoder(roomBytes, Write.MAX_COMMAND_BYTES).putByte(RETURNED);
+  static Encoder returned(@Nullable Encoder used) { Encoder out = used == null ? new Encoder(64, Write.MAX_COMMAND_BYTES) : used; out.clear(); return out.putByte(RETURNED);
   }
 
   static byte[] threw(Throwable thrown) {

@@ -25,7 +25,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One method of a service's interface, with the encoding of its Java arguments and result. */
 public final class TypedMethod {
-  private static final int MOST_RESULT_ROOM_BYTES = 16 << 10;
+  private static final int KEPT_RESULT_ROOM_BYTES = 64 << 10;
+
+  /** Is empty while a result is encoded, so that one that fails or nests leaves nothing behind. */
+  private static final ThreadLocal<@Nullable Encoder[]> SPARE_ROOM = ThreadLocal.withInitial(() -> new Encoder[1]);
 
   private final Method method;
   private final Signature signature;
@@ -34,11 +37,7 @@ public final class TypedMethod {
   private final Invoker invoker;
   private final CommandHeader commandHeader;
 
-  /**
-   * Follows the results' size, so that a list is not copied each time that it doubles. A race does
-   * no harm.
-   */
-  private int resultRoomBytes = 16;
+  
 
   /** Throws {@link IllegalArgumentException}, saying how to mend the declaration. */
   TypedMethod(Method method, List<String> parameterNames) {
@@ -226,7 +225,9 @@ public final class TypedMethod {
   }
 
   private byte[] encodeResult(@Nullable Object value) {
-    Encoder out = Results.returned(resultRoomBytes);
+    @Nullable Encoder[] spare = SPARE_ROOM.get();
+Encoder out = Results.returned(spare[0]);
+spare[0] = null;
     try {
       result.writer().write(value, out);
     } catch (BufferOverflowException overlong) {
@@ -234,9 +235,7 @@ public final class TypedMethod {
     } catch (IllegalArgumentException bad) {
       throw Misuse.inResult(bad);
     }
-    if (out.length() > resultRoomBytes || out.length() < resultRoomBytes / 8) {
-      resultRoomBytes = Math.min(MOST_RESULT_ROOM_BYTES, out.length() / 4 * 5 + 16);
-    }
+    spare[0] = out.array().length > KEPT_RESULT_ROOM_BYTES ? null : out;
     return out.length() > dev.understudy.protocol.Write.MAX_COMMAND_BYTES
         ? DroppedResults.OVERLONG
         : out.toBytes();
