@@ -12,9 +12,9 @@ import java.util.List;
  * Consecutive entries of one partition and term, encoded back to back. A primary encodes a turn's
  * writes once, and the bytes pass through links and logs as they are until they are applied.
  *
- * @param bytes never changed, so that commands can be read in place
+ * @param array holds them from the offset on for that length. It is never changed, so that commands can be read in place.
  */
-public record Entries(long term, long firstIndex, int count, byte[] bytes) {
+public record Entries(long term, long firstIndex, int count, byte[] array, int offset, int length) {
   /** A run ends with the entry that takes it past this size. */
   public static final int FULL_BYTES = 32 << 10;
 
@@ -23,7 +23,12 @@ public record Entries(long term, long firstIndex, int count, byte[] bytes) {
   /** Stands in a message for a run that its receiver had no room for. */
   public static final Entries DROPPED = new Entries(0, 0, 0, new byte[0]);
 
-  public boolean isDropped() {
+  public Entries(long term, long firstIndex, int count, byte[] bytes) { this(term, firstIndex, count, bytes, 0, bytes.length); }
+
+/** The entries in an array of their own. That takes a copy only for a {@link Section}'s. */
+public byte[] bytes() { return length == array.length ? array : Arrays.copyOfRange(array, offset, offset + length); }
+
+public boolean isDropped() {
     return count == 0;
   }
 
@@ -59,15 +64,15 @@ public record Entries(long term, long firstIndex, int count, byte[] bytes) {
       while (next < parts.size()
           && parts.get(next).term == first.term
           && length < FULL_BYTES
-          && (length == 0 || parts.get(next).bytes.length < UNCOPIED_BYTES)) {
-        length += parts.get(next++).bytes.length;
+          && (length == 0 || parts.get(next).length < UNCOPIED_BYTES)) {
+        length += parts.get(next++).length;
       }
       if (next - start == 1) {
         runs.add(first);
         continue;
       }
       ByteBuffer all = ByteBuffer.allocate(length);
-      parts.subList(start, next).forEach(part -> all.put(part.bytes));
+      parts.subList(start, next).forEach(part -> all.put(part.array, part.offset, part.length));
       int count = (int) (parts.get(next - 1).lastIndex() - first.firstIndex + 1);
       runs.add(new Entries(first.term, first.firstIndex, count, all.array()));
     }
@@ -76,22 +81,19 @@ public record Entries(long term, long firstIndex, int count, byte[] bytes) {
 
   /** Takes the bytes of a run from another node, refusing whatever could not be applied. */
   public static Entries parse(byte[] bytes) {
-    return parse(bytes, true);
+    return parse(bytes, 0, bytes.length, true);
   }
 
-  static Entries parse(byte[] bytes, boolean mayHaveSections) {
-    Decoder head = new Decoder(bytes);
-    long term = head.getLong();
-    long firstIndex = head.getVar();
-    int count = 0;
-    for (Decoder in = new Decoder(bytes); in.remaining() > 0; count++) {
-      if (in.getLong() != term || in.getVar() != firstIndex + count) {
-        throw new MalformedException("the entries of a run do not follow one another");
-      }
-      Entry.skipAfterIndex(in, term, mayHaveSections);
-    }
-    return new Entries(term, firstIndex, count, bytes);
-  }
+  static Entries parse(byte[] array, int offset, int length, boolean mayHaveSections) {
+Decoder in = new Decoder(array, offset, length);
+long term = in.getLong();
+long firstIndex = in.getVar();
+Entry.skipAfterIndex(in, term, mayHaveSections);
+int count = 1;
+for (; in.remaining() > 0; count++) {
+if (in.getLong() != term || in.getVar() != firstIndex + count) { throw new MalformedException("the entries of a run do not follow one another"); }
+Entry.skipAfterIndex(in, term, mayHaveSections); }
+return new Entries(term, firstIndex, count, array, offset, length); }
 
   public long lastIndex() {
     return firstIndex + count - 1;
@@ -99,13 +101,12 @@ public record Entries(long term, long firstIndex, int count, byte[] bytes) {
 
   /** About what the run takes in memory, for limits. */
   public int weightBytes() {
-    return 48 + bytes.length;
+    return 48 + length;
   }
 
   /** A decoder that stands before the entry with that index, for {@link Entry#view}. */
   public Decoder at(long index) {
-    Decoder in = new Decoder(bytes);
-    for (long skipped = firstIndex; skipped < index; skipped++) {
+    Decoder in = new Decoder(array, offset, length); for (long skipped = firstIndex; skipped < index; skipped++) {
       Entry.skip(in);
     }
     return in;
@@ -116,7 +117,7 @@ public record Entries(long term, long firstIndex, int count, byte[] bytes) {
     if (index == firstIndex) {
       return this;
     }
-    byte[] rest = Arrays.copyOfRange(bytes, at(index).position(), bytes.length);
+    byte[] rest = Arrays.copyOfRange(array, at(index).position(), offset + length);
     return new Entries(term, index, (int) (lastIndex() - index + 1), rest);
   }
 
@@ -125,14 +126,13 @@ public record Entries(long term, long firstIndex, int count, byte[] bytes) {
     if (index == lastIndex()) {
       return this;
     }
-    byte[] start = Arrays.copyOf(bytes, at(index + 1).position());
+    byte[] start = Arrays.copyOfRange(array, offset, at(index + 1).position());
     return new Entries(term, firstIndex, (int) (index - firstIndex + 1), start);
   }
 
   /** The entries, whose commands and changes stay in the run's bytes. */
   public Entry[] decode() {
-    Decoder in = new Decoder(bytes);
-    Entry[] entries = new Entry[count];
+    Decoder in = new Decoder(array, offset, length); Entry[] entries = new Entry[count];
     for (int i = 0; i < count; i++) {
       entries[i] = Entry.view(in);
     }
