@@ -21,7 +21,10 @@ public final class CallHost {
   /** A write up to this size is not refused for what other partitions have yet to commit. */
   static final int SMALL_WRITE_BYTES = 64 << 10;
 
-  private static final long GROWTH_GAP_NANOS = 50_000_000L;
+  /** As a divisor of the room for changes. */
+private static final int STAGED_SHARE = 4;
+
+private static final long GROWTH_GAP_NANOS = 50_000_000L;
   private static final long ALARM_GAP_NANOS = 60_000_000_000L;
 
   public final Host host;
@@ -54,7 +57,9 @@ public final class CallHost {
   /** For the loop only: each partition's newest write that waits to run alone, if it has one. */
   final Slots<CallToWrite> lastQueuedWrites = new Slots<>();
 
-  /** Only the worker changes it. */
+  final StagedRuns stagedRuns;
+
+/** Only the worker changes it. */
   final Slots<Entry> pendingEntries = new Slots<>();
 
   /** For the worker only. */
@@ -75,7 +80,7 @@ public final class CallHost {
     this.queue = queue;
     this.tableSeed = tableSeed;
     limits = host.settings().calls();
-    reloads = host.service().reloads();
+    reloads = host.service().reloads(); stagedRuns = new StagedRuns(host.env(), queue, host.settings().writeBackBytes() / STAGED_SHARE);
     queue.whenHeapFills(this::onHeapFilling);
     queue.whenOthersFillHeap(this::renewInstances);
     queue.atEachTick(this::freeRetiredClasses);

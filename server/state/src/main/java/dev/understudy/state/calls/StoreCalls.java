@@ -36,7 +36,9 @@ public final class StoreCalls {
   public final Track track;
   final CallHost shared;
   final Backing backing;
-  private final int partition;
+  StagedRuns.@Nullable Page staged;
+
+private final int partition;
   private final Slots<CallToRead>.Queue held;
   private @Nullable Runner runner;
 
@@ -80,7 +82,10 @@ public final class StoreCalls {
 
     default void afterCall() {}
 
-    default void afterApplying(Entry entry) {}
+    /** No call is expected for a while. */
+default void afterLastCall() {}
+
+default void afterApplying(Entry entry) {}
 
     /**
      * A read of the disk has failed in a call, of which nothing is kept. Returns whether sending
@@ -173,12 +178,14 @@ public final class StoreCalls {
     if (run.term() != runnerTerm) {
       dismissRunner();
     }
-    shared.queue.addLater(new ApplyRun(run));
+    if (runner != null || !shared.stagedRuns.tryAdd(this, run)) { shared.queue.addLater(new ApplyRun(run, runner)); }
     shared.host.observer().onApplied(partition, run);
     sendHeld();
   }
 
-  long appliedIndex() {
+  void queueStaged(Entries runs) { shared.queue.addLater(new ApplyRun(runs, null)); }
+
+long appliedIndex() {
     return appliedIndex;
   }
 
@@ -311,7 +318,7 @@ public final class StoreCalls {
       saves = null;
     }
     if (runner != null) {
-      shared.queue.add(track, runner::end);
+      Runner ended = runner; shared.queue.add(track, () -> { ended.end(); backing.afterLastCall(); });
       runner = null;
       shared.running.remove(this);
     }
@@ -398,12 +405,10 @@ public final class StoreCalls {
     private final Entries run;
 
     // Kept from the run, so that reading ahead need not wait for it.
-    private final byte[] bytes;
+    private final byte[] bytes; private final int offset;
     private final int length;
     private final int count;
-    private final int weightBytes;
-
-    private final @Nullable Runner ranBy = runner;
+    private final int weightBytes; private final @Nullable Runner ranBy;
     private final long oldBeforeMillis =
         shared.host.events().hasTooManyIds()
             ? shared.host.events().wallMillis() - RequestIds.SHORTEST_WINDOW_MILLIS
@@ -413,11 +418,7 @@ public final class StoreCalls {
     private Mode foundMode = Mode.OPEN;
     private Mode leftMode = Mode.OPEN;
 
-    ApplyRun(Entries run) {
-      super(StoreCalls.this);
-      this.run = run;
-      bytes = run.bytes();
-      length = bytes.length;
+    ApplyRun(Entries run, @Nullable Runner ranBy) { super(StoreCalls.this); this.run = run; this.ranBy = ranBy; bytes = run.array(); offset = run.offset(); length = run.length();
       count = run.count();
       weightBytes = JOB_BYTES * count + run.weightBytes();
     }
@@ -429,7 +430,7 @@ public final class StoreCalls {
 
     @Override
     public int warm() {
-      return warmBytes(bytes, 0, length) + (ranBy == null ? 0 : ranBy.warmEnds()) + run.count();
+      return warmBytes(bytes, offset, length) + (ranBy == null ? 0 : ranBy.warmEnds()) + run.count();
     }
 
     @Override

@@ -1,4 +1,5 @@
 package dev.understudy.state.runs;
+import dev.understudy.state.runs.block.RowCache;
 
 import dev.understudy.api.Rows;
 import dev.understudy.api.Text;
@@ -17,11 +18,13 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** One group's rows through all layers of its partition. */
-final class GroupRows implements Rows {
+final class GroupRows implements Rows, RowCache.Group {
   /** A scan that steps over so many deletions in a row leaves a gap in their place. */
   private static final int DELETIONS_WORTH_A_GAP = 8;
 
-  final Layers layers;
+  private static final KeyBound LOWEST = KeyBound.before(new byte[0]);
+
+final Layers layers;
   final int hash;
 
   final byte[] groupKey;
@@ -45,7 +48,23 @@ final class GroupRows implements Rows {
     return (long) layers.partition << Integer.SIZE | Integer.toUnsignedLong(hash);
   }
 
-  boolean isNamed(byte[] name) {
+  @Override public long owner() { return layers.cacheOwner; }
+
+@Override public int hash() { return hash; }
+
+@Override public byte[] key() { return groupKey; }
+
+private RowCache cache() { return layers.worker.readers.rows; }
+
+/** From now on the cache hears of the partition's changes. */
+private RowCache cacheForLearning() {
+if (layers.cacheOwner == 0) { layers.cacheOwner = layers.worker.cacheOwners.incrementAndGet(); }
+return cache();
+}
+
+private byte @Nullable [] cached(KeyBound row) { return owner() == 0 ? RowCache.UNKNOWN : cache().get(this, row); }
+
+boolean isNamed(byte[] name) {
     return Arrays.equals(GroupKeys.nameOf(groupKey), name);
   }
 
@@ -54,26 +73,26 @@ final class GroupRows implements Rows {
     boolean isFirst = !layers.hasRead;
     layers.hasRead = true;
     KeyBound row = KeyBound.before(key);
-    if (isInMemory(row, item)) {
-      return valueOf(item);
-    }
-    return layers.runs.length == 0 ? null : stored(row, isFirst);
+    byte[] value = cached(row);
+if (value != RowCache.UNKNOWN) { return value; } else if (isInMemory(row, item)) { return valueOf(item); } else if (layers.runs.length == 0) { return null; }
+value = stored(row, isFirst);
+cacheForLearning().learn(this, row, value);
+return value;
   }
 
   /** Reads the blocks that a get would. Several threads may, while the partition waits. */
   void fetchRow(byte[] key, CachedReader source) {
     KeyBound row = KeyBound.before(key);
     Item found = new Item();
-    if (!isInMemory(row, found)) {
+    if (cached(row) == RowCache.UNKNOWN && !isInMemory(row, found)) {
       isStored(row, source, found);
     }
   }
 
   /** The same for a descent. */
   void fetchHighest(int rows, CachedReader source) {
-    skim(
-        merge(KeyBound.after(Rows.key(-1)), KeyBound.before(new byte[0]), true, source),
-        Math.max(1, rows));
+KeyBound start = KeyBound.after(Rows.key(-1));
+if (cachedFrom(start, LOWEST, true, 1).count == 0) { skim(merge(start, LOWEST, true, source), Math.max(1, rows)); }
   }
 
   /** The same for the first row past a summary. A queue's follows its latest deletions. */
@@ -149,7 +168,9 @@ final class GroupRows implements Rows {
 
   private void change(byte[] key, @Nullable Text value) {
     Memtable table = changing();
-    table.put(group, KeyBound.before(key), value, item);
+    KeyBound row = KeyBound.before(key);
+table.put(group, row, value, item);
+if (owner() != 0) { cache().onChanged(this, row, value); }
   }
 
   private Memtable changing() {
@@ -168,7 +189,7 @@ final class GroupRows implements Rows {
     KeyBound high = KeyBound.after(to);
     if (low.compareTo(high) < 0) {
       long coveredBytes = storedBytesBetween(low, high);
-      putGap(low, high).coveredBytes += coveredBytes;
+      putGap(low, high).coveredBytes += coveredBytes; if (owner() != 0) { cache().forget(this); }
     }
   }
 
@@ -216,17 +237,37 @@ final class GroupRows implements Rows {
   }
 
   private void scan(KeyBound start, KeyBound limit, boolean descending, Visitor visitor) {
-    RunWorker worker = layers.worker;
-    layers.hasRead = true;
+layers.hasRead = true;
+if (start.compareTo(limit) * (descending ? -1 : 1) >= 0) { return; }
+KeyBound next = start;
+int rows = 0;
+for (int most = Math.max(1, layers.worker.likelyRows(descending)); ; most *= 2) {
+  RowCache.Stretch known = cachedFrom(next, limit, descending, most);
+  for (int i = 0; i < known.count; i++) {
+    byte[] key = known.rows[2 * i];
+    if (i == known.count - 1) { next = new KeyBound().set(key.clone(), 0, key.length, !descending); }
+    rows++;
+    if (!visitor.visit(key, known.rows[2 * i + 1])) { layers.worker.onScanned(descending, rows); return; }
+  }
+  if (known.reachesLimit) { layers.worker.onScanned(descending, rows); return; }
+  else if (!known.isFull()) { scanLayers(next, limit, descending, visitor, rows); return; }
+}
+}
+
+private RowCache.Stretch cachedFrom(KeyBound start, KeyBound limit, boolean descending, int most) {
+RowCache.Stretch known = new RowCache.Stretch(most);
+if (owner() != 0) { cache().scan(this, start, limit, descending, known); }
+return known;
+}
+
+private void scanLayers(KeyBound start, KeyBound limit, boolean descending, Visitor visitor, int earlierRows) { RunWorker worker = layers.worker;
     CachedReader reader = worker.readers.take(!layers.mayMiss);
     KeyBound lastRow = new KeyBound().set(start);
-    int rows = 0;
-    try {
-      MergedCursor items = merge(start, limit, descending, reader);
-      for (boolean wanted = true; wanted && nextRow(items, lastRow, descending); rows++) {
-        wanted = visitor.visit(items.item().low.key(), items.item().value());
-      }
-      worker.onScanned(descending, rows);
+    int rows = earlierRows; try { MergedCursor items = merge(start, limit, descending, reader);
+reader.found.clear();
+boolean wanted = true;
+for (; wanted && nextRow(items, lastRow, descending); rows++) { reader.found.add(items.item()); wanted = visitor.visit(items.item().low.key(), items.item().value()); } worker.onScanned(descending, rows);
+learn(start, wanted ? limit : lastRow, descending, reader);
     } catch (CachedReader.Uncached uncached) {
       int more = Math.max(1, worker.likelyRows(descending) - rows);
       KeyBound from = lastRow.copy();
@@ -243,7 +284,15 @@ final class GroupRows implements Rows {
     }
   }
 
-  private static void skim(MergedCursor items, int rows) {
+  /** Tells the cache what a scan has found. Memtables alone are quick enough without it. */
+private void learn(KeyBound start, KeyBound end, boolean descending, CachedReader reader) {
+if (layers.runs.length == 0) { return; }
+// Rows are mostly added beyond the highest, where the next descent will start.
+KeyBound high = !descending ? end : merge(start, null, false, reader).isEmpty() ? null : start;
+cacheForLearning().learn(this, descending ? end : start, high, reader.found);
+}
+
+private static void skim(MergedCursor items, int rows) {
     for (int left = rows; left > 0 && items.next(); ) {
       left -= items.item().kind == Item.ROW ? 1 : 0;
     }
@@ -272,8 +321,7 @@ final class GroupRows implements Rows {
     }
   }
 
-  private MergedCursor merge(
-      KeyBound start, KeyBound limit, boolean descending, CachedReader source) {
+  private MergedCursor merge( KeyBound start, @Nullable KeyBound limit, boolean descending, CachedReader source) {
     GroupRoots roots = new GroupRoots(this, source);
     LayerCursor[] cursors = new LayerCursor[1 + layers.frozen.length + roots.runs.length];
     int count = 0;

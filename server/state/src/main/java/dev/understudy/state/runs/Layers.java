@@ -1,4 +1,5 @@
 package dev.understudy.state.runs;
+import dev.understudy.state.runs.block.RowCache;
 
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.Entry;
@@ -63,6 +64,9 @@ public final class Layers implements StoreCalls.Backing, Groups {
 
   /** Whether a scan has left a note in the cache. Until then a get need not look for one. */
   boolean hasNotes;
+
+  /** Whose its rows in the {@link RowCache} are, or 0 while it has none there. */
+  public long cacheOwner;
 
   /** Set by the loop, once an operator has given up the stored request ids. */
   volatile byte @Nullable [] replacedIds;
@@ -175,8 +179,10 @@ public final class Layers implements StoreCalls.Backing, Groups {
     }
   }
 
-  @Override
-  public void afterApplying(Entry entry) {
+  /** A backup would only pay for keeping them up to date. */
+@Override public void afterLastCall() { cacheOwner = 0; }
+
+@Override public void afterApplying(Entry entry) {
     changing();
     worker.charge(this);
   }

@@ -60,7 +60,10 @@ public final class MergedCursor {
     return null;
   }
 
-  public LayerCursor item() {
+  /** Whether no layer has anything between the start and the limit. It opens no child. */
+boolean isEmpty() { return choose() == null; }
+
+public LayerCursor item() {
     return Objects.requireNonNull(item);
   }
 

@@ -1,4 +1,5 @@
 package dev.understudy.state.runs;
+import java.util.concurrent.atomic.AtomicLong;
 
 import dev.understudy.env.Environment;
 import dev.understudy.env.Work;
@@ -41,9 +42,12 @@ public final class RunWorker implements WorkQueue.Batches {
   final Backpressure busy;
   final Backpressure behind;
   public final long tableSeed;
-  final CachedReader.Pool readers;
+  public final CachedReader.Pool readers;
 
-  /** When each {@link ColdRead} that has not ended began, oldest first. It is for the loop. */
+  /** Counts {@link Layers#cacheOwner}s. A call that runs aside may take one too. */
+final AtomicLong cacheOwners = new AtomicLong();
+
+/** When each {@link ColdRead} that has not ended began, oldest first. It is for the loop. */
   final ArrayDeque<Long> fetchingSince = new ArrayDeque<>();
 
   private final RunEngine engine;

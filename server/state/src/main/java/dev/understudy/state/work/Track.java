@@ -41,6 +41,9 @@ public final class Track extends Warmable {
   // The rest belongs to the loop.
   private @Nullable ArrayDeque<WorkQueue.Task> surplus;
 
+/** Queues the work that its owner has kept back, if any. That must come before any other task. */
+public @Nullable Runnable withheld;
+
   /** The number of its list in the {@link BatchedTasks}, which may be gone. */
   long gatheredAt;
 
@@ -120,7 +123,9 @@ public final class Track extends Warmable {
     return revocations - mark >= 2;
   }
 
-  boolean hasSurplus() {
+  void queueWithheld() { if (withheld != null) { withheld.run(); } }
+
+boolean hasSurplus() {
     return surplus != null;
   }
 

@@ -158,8 +158,7 @@ public final class WorkQueue {
   public void add(Task task) {
     Track track = task.track();
     if (track != null) {
-      batchedTasks.release(track, enqueue);
-    }
+      track.queueWithheld(); batchedTasks.release(track, enqueue); }
     enqueue(task);
     count(task, task.weightBytes());
     if (task.isCall()) {
@@ -180,7 +179,7 @@ public final class WorkQueue {
    * slices, so that after a stall no call waits behind all of them.
    */
   public void addLater(Task task) {
-    batchedTasks.add(Objects.requireNonNull(task.track()), task);
+    Track track = Objects.requireNonNull(task.track()); track.queueWithheld(); batchedTasks.add(track, task);
     count(task, task.weightBytes());
     unripeBytes += task.weightBytes();
     unripeTasks++;

@@ -1,4 +1,5 @@
 package dev.understudy.state.runs.block;
+import java.nio.ByteOrder;
 
 import dev.understudy.state.runs.GroupRoots;
 import dev.understudy.state.runs.file.RunFile;
@@ -97,18 +98,40 @@ public final class BlockCache {
       return -1;
     }
     ByteBuffer chunk = chunkAt(address);
-    int length = chunk.getInt(offsetOf(address) + 2 * Long.BYTES);
+    int length = lengthAt(address);
     if (length > into.length - at) {
       return -1;
     }
-    chunk.get(offsetOf(address) + HEAD_BYTES, into, at, length);
-    if (next - address > capacity / 4 * 3) {
+    chunk.get(startOf(address), into, at, length);
+    if (isDueAgain(address)) {
       enter(file, offset, into, at, length);
     }
     return length;
   }
 
-  private synchronized void enter(long file, long offset, byte[] block, int at, int length) {
+  /** Whether an entry that is in use should be entered again. */
+boolean isDueAgain(long address) { return next - address > capacity / 4 * 3; }
+
+int lengthAt(long address) { return chunkAt(address).getInt(offsetOf(address) + 2 * Long.BYTES); }
+
+/** Where an entry's bytes start in its chunk. */
+int startOf(long address) { return offsetOf(address) + HEAD_BYTES; }
+
+private synchronized void enter(long file, long offset, byte[] block, int at, int length) {
+long address = reserve(file, offset, length);
+chunkAt(address).put(startOf(address), block, at, length);
+publish(file, offset, address);
+}
+
+/** Returns the entry's address. The caller holds the lock, as for all that takes or gives one. */
+long enter(long file, long offset, ByteBuffer bytes, int length) {
+long address = reserve(file, offset, length);
+chunkAt(address).put(startOf(address), bytes, 0, length);
+publish(file, offset, address);
+return address;
+}
+
+private long reserve(long file, long offset, int length) {
     if (slots.length == WAYS) {
       slots = new long[Integer.highestOneBit((int) Math.min(1 << 28, capacity / BYTES_FOR_A_SLOT))];
     }
@@ -120,8 +143,10 @@ public final class BlockCache {
     chunkAt(address)
         .putLong(start, file)
         .putLong(start + Long.BYTES, offset)
-        .putInt(start + 2 * Long.BYTES, length)
-        .put(start + HEAD_BYTES, block, at, length);
+        .putInt(start + 2 * Long.BYTES, length);
+return address; }
+
+private void publish(long file, long offset, long address) {
     long hash = hashOf(file, offset);
     int first = firstSlotOf(hash);
     int chosen = first;
@@ -135,7 +160,27 @@ public final class BlockCache {
     slots[chosen] = address << TAG_BITS | (hash & TAG_MASK);
   }
 
-  private long find(long file, long offset) {
+  /** What {@link #find} would most likely give, without reading any entry. */
+long guess(long file, long offset) {
+long hash = hashOf(file, offset);
+int first = firstSlotOf(hash);
+long likely = 0;
+for (int slot = first; slot < first + WAYS; slot++) {
+likely = Math.max(likely, ((slots[slot] ^ hash) & TAG_MASK) == 0 ? slots[slot] : 0);
+}
+return next - (likely >>> TAG_BITS) > capacity ? -1 : likely >>> TAG_BITS;
+}
+
+/** Reads one byte in so many from an address on. The caller must keep the sum. */
+int touch(long address, int length, int step) {
+ByteBuffer chunk = chunkAt(address);
+int sum = 0;
+for (int at = offsetOf(address), end = Math.min(chunk.limit(), at + length); at < end; at += step) { sum += chunk.get(at); }
+return sum;
+}
+
+/** An entry's address, or -1. */
+long find(long file, long offset) {
     long hash = hashOf(file, offset);
     int first = firstSlotOf(hash);
     for (int slot = first; slot < first + WAYS; slot++) {
@@ -167,11 +212,11 @@ public final class BlockCache {
     return (int) (hash >>> 32) & (slots.length - WAYS);
   }
 
-  private ByteBuffer chunkAt(long address) {
+  ByteBuffer chunkAt(long address) {
     int number = (int) ((address >>> chunkBits) % chunks.length);
     ByteBuffer chunk = chunks[number];
     if (chunk == null) {
-      chunk = ByteBuffer.allocateDirect(chunkBytes - ALLOCATOR_BYTES);
+      chunk = ByteBuffer.allocateDirect(chunkBytes - ALLOCATOR_BYTES).order(ByteOrder.nativeOrder());
       chunks[number] = chunk;
     }
     return chunk;

@@ -17,7 +17,9 @@ public final class CachedReader implements BlockSource {
   /** Where a note is put together. */
   public final Encoder draft = new Encoder(0);
 
-  private final Pool pool;
+  public final FoundRows found = new FoundRows();
+
+private final Pool pool;
   private final byte[] room = new byte[ROOM_BYTES];
   private int used;
   private boolean waits;
@@ -36,12 +38,12 @@ public final class CachedReader implements BlockSource {
     private static final int MOST_FREE = 24;
 
     public final BlockingReads reads;
-    public final BlockCache cache;
+    public final BlockCache cache; public final RowCache rows;
     private final ArrayDeque<CachedReader> free = new ArrayDeque<>();
 
     public Pool(BlockingReads reads, long cacheBytes) {
       this.reads = reads;
-      cache = new BlockCache(cacheBytes);
+      cache = new BlockCache(cacheBytes); rows = new RowCache(cache);
     }
 
     public synchronized CachedReader take(boolean waits) {
