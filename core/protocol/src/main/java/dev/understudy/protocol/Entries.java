@@ -12,7 +12,8 @@ import java.util.List;
  * Consecutive entries of one partition and term, encoded back to back. A primary encodes a turn's
  * writes once, and the bytes pass through links and logs as they are until they are applied.
  *
- * @param array holds them from the offset on for that length. It is never changed, so that commands can be read in place.
+ * @param array holds them from the offset on for that length. It is never changed, so that commands
+ *     can be read in place.
  */
 public record Entries(long term, long firstIndex, int count, byte[] array, int offset, int length) {
   /** A run ends with the entry that takes it past this size. */
@@ -23,12 +24,16 @@ public record Entries(long term, long firstIndex, int count, byte[] array, int o
   /** Stands in a message for a run that its receiver had no room for. */
   public static final Entries DROPPED = new Entries(0, 0, 0, new byte[0]);
 
-  public Entries(long term, long firstIndex, int count, byte[] bytes) { this(term, firstIndex, count, bytes, 0, bytes.length); }
+  public Entries(long term, long firstIndex, int count, byte[] bytes) {
+    this(term, firstIndex, count, bytes, 0, bytes.length);
+  }
 
-/** The entries in an array of their own. That takes a copy only for a {@link Section}'s. */
-public byte[] bytes() { return length == array.length ? array : Arrays.copyOfRange(array, offset, offset + length); }
+  /** The entries in an array of their own. That takes a copy only for a {@link Section}'s. */
+  public byte[] bytes() {
+    return length == array.length ? array : Arrays.copyOfRange(array, offset, offset + length);
+  }
 
-public boolean isDropped() {
+  public boolean isDropped() {
     return count == 0;
   }
 
@@ -85,15 +90,19 @@ public boolean isDropped() {
   }
 
   static Entries parse(byte[] array, int offset, int length, boolean mayHaveSections) {
-Decoder in = new Decoder(array, offset, length);
-long term = in.getLong();
-long firstIndex = in.getVar();
-Entry.skipAfterIndex(in, term, mayHaveSections);
-int count = 1;
-for (; in.remaining() > 0; count++) {
-if (in.getLong() != term || in.getVar() != firstIndex + count) { throw new MalformedException("the entries of a run do not follow one another"); }
-Entry.skipAfterIndex(in, term, mayHaveSections); }
-return new Entries(term, firstIndex, count, array, offset, length); }
+    Decoder in = new Decoder(array, offset, length);
+    long term = in.getLong();
+    long firstIndex = in.getVar();
+    Entry.skipAfterIndex(in, term, mayHaveSections);
+    int count = 1;
+    for (; in.remaining() > 0; count++) {
+      if (in.getLong() != term || in.getVar() != firstIndex + count) {
+        throw new MalformedException("the entries of a run do not follow one another");
+      }
+      Entry.skipAfterIndex(in, term, mayHaveSections);
+    }
+    return new Entries(term, firstIndex, count, array, offset, length);
+  }
 
   public long lastIndex() {
     return firstIndex + count - 1;
@@ -106,7 +115,8 @@ return new Entries(term, firstIndex, count, array, offset, length); }
 
   /** A decoder that stands before the entry with that index, for {@link Entry#view}. */
   public Decoder at(long index) {
-    Decoder in = new Decoder(array, offset, length); for (long skipped = firstIndex; skipped < index; skipped++) {
+    Decoder in = new Decoder(array, offset, length);
+    for (long skipped = firstIndex; skipped < index; skipped++) {
       Entry.skip(in);
     }
     return in;
@@ -132,7 +142,8 @@ return new Entries(term, firstIndex, count, array, offset, length); }
 
   /** The entries, whose commands and changes stay in the run's bytes. */
   public Entry[] decode() {
-    Decoder in = new Decoder(array, offset, length); Entry[] entries = new Entry[count];
+    Decoder in = new Decoder(array, offset, length);
+    Entry[] entries = new Entry[count];
     for (int i = 0; i < count; i++) {
       entries[i] = Entry.view(in);
     }

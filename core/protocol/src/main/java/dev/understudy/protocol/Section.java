@@ -22,14 +22,16 @@ public record Section(int partition, long termBefore, Entries run) {
   }
 
   void encode(Encoder out) {
-    out.putVar(partition).putVar(run.term() - termBefore).putVar(run.length()); out.putRaw(run.array(), run.offset(), run.length());
+    out.putVar(partition).putVar(run.term() - termBefore).putVar(run.length());
+    out.putRaw(run.array(), run.offset(), run.length());
   }
 
   /** Takes the term of the stream's entry. The run stays in the decoder's array. */
   static Section decode(Decoder in, long term) {
     int partition = in.getVarInt();
     long termBefore = term - in.getVar();
-    int length = in.getCount(); Entries run = Entries.parse(in.array(), in.skip(length), length, false);
+    int length = in.getCount();
+    Entries run = Entries.parse(in.array(), in.skip(length), length, false);
     if (run.term() != term) {
       throw new MalformedException("a section is not of its entry's term");
     }

@@ -1,5 +1,4 @@
 package dev.understudy.service.call;
-import org.jspecify.annotations.Nullable;
 
 import dev.understudy.api.ServiceException;
 import dev.understudy.protocol.Write;
@@ -10,6 +9,7 @@ import dev.understudy.service.encoding.Scalars;
 import dev.understudy.service.encoding.Strings;
 import dev.understudy.service.schema.Shape;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The encoding of what a method returned or threw. */
 public final class Results {
@@ -20,7 +20,10 @@ public final class Results {
   private Results() {}
 
   /** Starts a result, which the returned value should follow. */
-  static Encoder returned(@Nullable Encoder used) { Encoder out = used == null ? new Encoder(64, Write.MAX_COMMAND_BYTES) : used; out.clear(); return out.putByte(RETURNED);
+  static Encoder returned(@Nullable Encoder used) {
+    Encoder out = used == null ? new Encoder(64, Write.MAX_COMMAND_BYTES) : used;
+    out.clear();
+    return out.putByte(RETURNED);
   }
 
   static byte[] threw(Throwable thrown) {

@@ -28,7 +28,8 @@ public final class TypedMethod {
   private static final int KEPT_RESULT_ROOM_BYTES = 64 << 10;
 
   /** Is empty while a result is encoded, so that one that fails or nests leaves nothing behind. */
-  private static final ThreadLocal<@Nullable Encoder[]> SPARE_ROOM = ThreadLocal.withInitial(() -> new Encoder[1]);
+  private static final ThreadLocal<@Nullable Encoder[]> SPARE_ROOM =
+      ThreadLocal.withInitial(() -> new Encoder[1]);
 
   private final Method method;
   private final Signature signature;
@@ -36,8 +37,6 @@ public final class TypedMethod {
   private final JavaType result;
   private final Invoker invoker;
   private final CommandHeader commandHeader;
-
-  
 
   /** Throws {@link IllegalArgumentException}, saying how to mend the declaration. */
   TypedMethod(Method method, List<String> parameterNames) {
@@ -226,8 +225,8 @@ public final class TypedMethod {
 
   private byte[] encodeResult(@Nullable Object value) {
     @Nullable Encoder[] spare = SPARE_ROOM.get();
-Encoder out = Results.returned(spare[0]);
-spare[0] = null;
+    Encoder out = Results.returned(spare[0]);
+    spare[0] = null;
     try {
       result.writer().write(value, out);
     } catch (BufferOverflowException overlong) {

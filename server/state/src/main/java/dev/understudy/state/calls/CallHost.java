@@ -22,9 +22,9 @@ public final class CallHost {
   static final int SMALL_WRITE_BYTES = 64 << 10;
 
   /** As a divisor of the room for changes. */
-private static final int STAGED_SHARE = 4;
+  private static final int STAGED_SHARE = 4;
 
-private static final long GROWTH_GAP_NANOS = 50_000_000L;
+  private static final long GROWTH_GAP_NANOS = 50_000_000L;
   private static final long ALARM_GAP_NANOS = 60_000_000_000L;
 
   public final Host host;
@@ -59,7 +59,7 @@ private static final long GROWTH_GAP_NANOS = 50_000_000L;
 
   final StagedRuns stagedRuns;
 
-/** Only the worker changes it. */
+  /** Only the worker changes it. */
   final Slots<Entry> pendingEntries = new Slots<>();
 
   /** For the worker only. */
@@ -80,7 +80,8 @@ private static final long GROWTH_GAP_NANOS = 50_000_000L;
     this.queue = queue;
     this.tableSeed = tableSeed;
     limits = host.settings().calls();
-    reloads = host.service().reloads(); stagedRuns = new StagedRuns(host.env(), queue, host.settings().writeBackBytes() / STAGED_SHARE);
+    reloads = host.service().reloads();
+    stagedRuns = new StagedRuns(host.env(), queue, host.settings().writeBackBytes() / STAGED_SHARE);
     queue.whenHeapFills(this::onHeapFilling);
     queue.whenOthersFillHeap(this::renewInstances);
     queue.atEachTick(this::freeRetiredClasses);

@@ -24,31 +24,35 @@ final class StagedRuns {
   private static final long TICK_NANOS = 20_000_000L;
 
   /** If so many take longer than a tick, the worker is mostly idle and pages would be wasted. */
-private static final int COUNTED_RUNS = 64;
+  private static final int COUNTED_RUNS = 64;
 
   private final Environment env;
   private final WorkQueue queue;
   private final long mostPages;
-  
+
   private final Runnable onTick = this::onTick;
 
   /** Oldest first. */
   private final Set<Page> used = new LinkedHashSet<>();
 
   private final ArrayDeque<Page> free = new ArrayDeque<>(0);
-  private int countedRuns; private long countedSinceNanos; private boolean isBusy;
+  private int countedRuns;
+  private long countedSinceNanos;
+  private boolean isBusy;
   private boolean isTicking;
 
   StagedRuns(Environment env, WorkQueue queue, long mostBytes) {
     this.env = env;
     this.queue = queue;
     mostPages = mostBytes / PAGE_BYTES;
-    
   }
 
   /** Returns whether the run is kept. If not, it is to be queued. */
   boolean tryAdd(StoreCalls calls, Entries run) {
-    if (++countedRuns == COUNTED_RUNS) { reviewPace(); } Page page = calls.staged;
+    if (++countedRuns == COUNTED_RUNS) {
+      reviewPace();
+    }
+    Page page = calls.staged;
     if (page != null && !page.takes(run)) {
       page.run();
       page = null;
@@ -63,13 +67,14 @@ private static final int COUNTED_RUNS = 64;
   }
 
   private void reviewPace() {
-long now = env.nanos();
-isBusy = now - countedSinceNanos < TICK_NANOS || env.rarely("a quiet backup joins its runs");
-countedSinceNanos = now;
-countedRuns = 0;
-}
+    long now = env.nanos();
+    isBusy = now - countedSinceNanos < TICK_NANOS || env.rarely("a quiet backup joins its runs");
+    countedSinceNanos = now;
+    countedRuns = 0;
+  }
 
-private Page open(StoreCalls calls, Entries first) { tickSoon();
+  private Page open(StoreCalls calls, Entries first) {
+    tickSoon();
     Page page = free.isEmpty() ? new Page() : free.removeLast();
     page.begin(calls, first);
     used.add(page);
@@ -90,7 +95,12 @@ private Page open(StoreCalls calls, Entries first) { tickSoon();
     while (!used.isEmpty() && used.iterator().next().begunNanos <= dueNanos && !queue.isLong()) {
       used.iterator().next().run();
     }
-    if (used.isEmpty()) { isBusy &= countedSinceNanos > dueNanos; free.clear(); } else { tickSoon(); }
+    if (used.isEmpty()) {
+      isBusy &= countedSinceNanos > dueNanos;
+      free.clear();
+    } else {
+      tickSoon();
+    }
   }
 
   /** One partition's consecutive runs of one term. Running it queues them. */

@@ -38,7 +38,7 @@ public final class StoreCalls {
   final Backing backing;
   StagedRuns.@Nullable Page staged;
 
-private final int partition;
+  private final int partition;
   private final Slots<CallToRead>.Queue held;
   private @Nullable Runner runner;
 
@@ -83,9 +83,9 @@ private final int partition;
     default void afterCall() {}
 
     /** No call is expected for a while. */
-default void afterLastCall() {}
+    default void afterLastCall() {}
 
-default void afterApplying(Entry entry) {}
+    default void afterApplying(Entry entry) {}
 
     /**
      * A read of the disk has failed in a call, of which nothing is kept. Returns whether sending
@@ -178,14 +178,18 @@ default void afterApplying(Entry entry) {}
     if (run.term() != runnerTerm) {
       dismissRunner();
     }
-    if (runner != null || !shared.stagedRuns.tryAdd(this, run)) { shared.queue.addLater(new ApplyRun(run, runner)); }
+    if (runner != null || !shared.stagedRuns.tryAdd(this, run)) {
+      shared.queue.addLater(new ApplyRun(run, runner));
+    }
     shared.host.observer().onApplied(partition, run);
     sendHeld();
   }
 
-  void queueStaged(Entries runs) { shared.queue.addLater(new ApplyRun(runs, null)); }
+  void queueStaged(Entries runs) {
+    shared.queue.addLater(new ApplyRun(runs, null));
+  }
 
-long appliedIndex() {
+  long appliedIndex() {
     return appliedIndex;
   }
 
@@ -318,7 +322,13 @@ long appliedIndex() {
       saves = null;
     }
     if (runner != null) {
-      Runner ended = runner; shared.queue.add(track, () -> { ended.end(); backing.afterLastCall(); });
+      Runner ended = runner;
+      shared.queue.add(
+          track,
+          () -> {
+            ended.end();
+            backing.afterLastCall();
+          });
       runner = null;
       shared.running.remove(this);
     }
@@ -405,10 +415,12 @@ long appliedIndex() {
     private final Entries run;
 
     // Kept from the run, so that reading ahead need not wait for it.
-    private final byte[] bytes; private final int offset;
+    private final byte[] bytes;
+    private final int offset;
     private final int length;
     private final int count;
-    private final int weightBytes; private final @Nullable Runner ranBy;
+    private final int weightBytes;
+    private final @Nullable Runner ranBy;
     private final long oldBeforeMillis =
         shared.host.events().hasTooManyIds()
             ? shared.host.events().wallMillis() - RequestIds.SHORTEST_WINDOW_MILLIS
@@ -418,7 +430,13 @@ long appliedIndex() {
     private Mode foundMode = Mode.OPEN;
     private Mode leftMode = Mode.OPEN;
 
-    ApplyRun(Entries run, @Nullable Runner ranBy) { super(StoreCalls.this); this.run = run; this.ranBy = ranBy; bytes = run.array(); offset = run.offset(); length = run.length();
+    ApplyRun(Entries run, @Nullable Runner ranBy) {
+      super(StoreCalls.this);
+      this.run = run;
+      this.ranBy = ranBy;
+      bytes = run.array();
+      offset = run.offset();
+      length = run.length();
       count = run.count();
       weightBytes = JOB_BYTES * count + run.weightBytes();
     }
@@ -430,7 +448,9 @@ long appliedIndex() {
 
     @Override
     public int warm() {
-      return warmBytes(bytes, offset, length) + (ranBy == null ? 0 : ranBy.warmEnds()) + run.count();
+      return warmBytes(bytes, offset, length)
+          + (ranBy == null ? 0 : ranBy.warmEnds())
+          + run.count();
     }
 
     @Override

@@ -1,5 +1,4 @@
 package dev.understudy.state.runs;
-import dev.understudy.state.runs.block.RowCache;
 
 import dev.understudy.api.Rows;
 import dev.understudy.api.Text;
@@ -11,6 +10,7 @@ import dev.understudy.state.runs.block.GroupKeys;
 import dev.understudy.state.runs.block.Item;
 import dev.understudy.state.runs.block.KeyBound;
 import dev.understudy.state.runs.block.LayerCursor;
+import dev.understudy.state.runs.block.RowCache;
 import dev.understudy.state.runs.block.TreeCursor;
 import dev.understudy.state.runs.memtable.FrozenMemtable;
 import dev.understudy.state.runs.memtable.Memtable;
@@ -24,7 +24,7 @@ final class GroupRows implements Rows, RowCache.Group {
 
   private static final KeyBound LOWEST = KeyBound.before(new byte[0]);
 
-final Layers layers;
+  final Layers layers;
   final int hash;
 
   final byte[] groupKey;
@@ -48,23 +48,38 @@ final Layers layers;
     return (long) layers.partition << Integer.SIZE | Integer.toUnsignedLong(hash);
   }
 
-  @Override public long owner() { return layers.cacheOwner; }
+  @Override
+  public long owner() {
+    return layers.cacheOwner;
+  }
 
-@Override public int hash() { return hash; }
+  @Override
+  public int hash() {
+    return hash;
+  }
 
-@Override public byte[] key() { return groupKey; }
+  @Override
+  public byte[] key() {
+    return groupKey;
+  }
 
-private RowCache cache() { return layers.worker.readers.rows; }
+  private RowCache cache() {
+    return layers.worker.readers.rows;
+  }
 
-/** From now on the cache hears of the partition's changes. */
-private RowCache cacheForLearning() {
-if (layers.cacheOwner == 0) { layers.cacheOwner = layers.worker.cacheOwners.incrementAndGet(); }
-return cache();
-}
+  /** From now on the cache hears of the partition's changes. */
+  private RowCache cacheForLearning() {
+    if (layers.cacheOwner == 0) {
+      layers.cacheOwner = layers.worker.cacheOwners.incrementAndGet();
+    }
+    return cache();
+  }
 
-private byte @Nullable [] cached(KeyBound row) { return owner() == 0 ? RowCache.UNKNOWN : cache().get(this, row); }
+  private byte @Nullable [] cached(KeyBound row) {
+    return owner() == 0 ? RowCache.UNKNOWN : cache().get(this, row);
+  }
 
-boolean isNamed(byte[] name) {
+  boolean isNamed(byte[] name) {
     return Arrays.equals(GroupKeys.nameOf(groupKey), name);
   }
 
@@ -74,10 +89,16 @@ boolean isNamed(byte[] name) {
     layers.hasRead = true;
     KeyBound row = KeyBound.before(key);
     byte[] value = cached(row);
-if (value != RowCache.UNKNOWN) { return value; } else if (isInMemory(row, item)) { return valueOf(item); } else if (layers.runs.length == 0) { return null; }
-value = stored(row, isFirst);
-cacheForLearning().learn(this, row, value);
-return value;
+    if (value != RowCache.UNKNOWN) {
+      return value;
+    } else if (isInMemory(row, item)) {
+      return valueOf(item);
+    } else if (layers.runs.length == 0) {
+      return null;
+    }
+    value = stored(row, isFirst);
+    cacheForLearning().learn(this, row, value);
+    return value;
   }
 
   /** Reads the blocks that a get would. Several threads may, while the partition waits. */
@@ -91,8 +112,10 @@ return value;
 
   /** The same for a descent. */
   void fetchHighest(int rows, CachedReader source) {
-KeyBound start = KeyBound.after(Rows.key(-1));
-if (cachedFrom(start, LOWEST, true, 1).count == 0) { skim(merge(start, LOWEST, true, source), Math.max(1, rows)); }
+    KeyBound start = KeyBound.after(Rows.key(-1));
+    if (cachedFrom(start, LOWEST, true, 1).count == 0) {
+      skim(merge(start, LOWEST, true, source), Math.max(1, rows));
+    }
   }
 
   /** The same for the first row past a summary. A queue's follows its latest deletions. */
@@ -169,8 +192,10 @@ if (cachedFrom(start, LOWEST, true, 1).count == 0) { skim(merge(start, LOWEST, t
   private void change(byte[] key, @Nullable Text value) {
     Memtable table = changing();
     KeyBound row = KeyBound.before(key);
-table.put(group, row, value, item);
-if (owner() != 0) { cache().onChanged(this, row, value); }
+    table.put(group, row, value, item);
+    if (owner() != 0) {
+      cache().onChanged(this, row, value);
+    }
   }
 
   private Memtable changing() {
@@ -189,7 +214,10 @@ if (owner() != 0) { cache().onChanged(this, row, value); }
     KeyBound high = KeyBound.after(to);
     if (low.compareTo(high) < 0) {
       long coveredBytes = storedBytesBetween(low, high);
-      putGap(low, high).coveredBytes += coveredBytes; if (owner() != 0) { cache().forget(this); }
+      putGap(low, high).coveredBytes += coveredBytes;
+      if (owner() != 0) {
+        cache().forget(this);
+      }
     }
   }
 
@@ -237,37 +265,60 @@ if (owner() != 0) { cache().onChanged(this, row, value); }
   }
 
   private void scan(KeyBound start, KeyBound limit, boolean descending, Visitor visitor) {
-layers.hasRead = true;
-if (start.compareTo(limit) * (descending ? -1 : 1) >= 0) { return; }
-KeyBound next = start;
-int rows = 0;
-for (int most = Math.max(1, layers.worker.likelyRows(descending)); ; most *= 2) {
-  RowCache.Stretch known = cachedFrom(next, limit, descending, most);
-  for (int i = 0; i < known.count; i++) {
-    byte[] key = known.rows[2 * i];
-    if (i == known.count - 1) { next = new KeyBound().set(key.clone(), 0, key.length, !descending); }
-    rows++;
-    if (!visitor.visit(key, known.rows[2 * i + 1])) { layers.worker.onScanned(descending, rows); return; }
+    layers.hasRead = true;
+    if (start.compareTo(limit) * (descending ? -1 : 1) >= 0) {
+      return;
+    }
+    KeyBound next = start;
+    int rows = 0;
+    for (int most = Math.max(1, layers.worker.likelyRows(descending)); ; most *= 2) {
+      RowCache.Stretch known = cachedFrom(next, limit, descending, most);
+      for (int i = 0; i < known.count; i++) {
+        byte[] key = known.rows[2 * i];
+        if (i == known.count - 1) {
+          next = new KeyBound().set(key.clone(), 0, key.length, !descending);
+        }
+        rows++;
+        if (!visitor.visit(key, known.rows[2 * i + 1])) {
+          layers.worker.onScanned(descending, rows);
+          return;
+        }
+      }
+      if (known.reachesLimit) {
+        layers.worker.onScanned(descending, rows);
+        return;
+      } else if (!known.isFull()) {
+        scanLayers(next, limit, descending, visitor, rows);
+        return;
+      }
+    }
   }
-  if (known.reachesLimit) { layers.worker.onScanned(descending, rows); return; }
-  else if (!known.isFull()) { scanLayers(next, limit, descending, visitor, rows); return; }
-}
-}
 
-private RowCache.Stretch cachedFrom(KeyBound start, KeyBound limit, boolean descending, int most) {
-RowCache.Stretch known = new RowCache.Stretch(most);
-if (owner() != 0) { cache().scan(this, start, limit, descending, known); }
-return known;
-}
+  private RowCache.Stretch cachedFrom(
+      KeyBound start, KeyBound limit, boolean descending, int most) {
+    RowCache.Stretch known = new RowCache.Stretch(most);
+    if (owner() != 0) {
+      cache().scan(this, start, limit, descending, known);
+    }
+    return known;
+  }
 
-private void scanLayers(KeyBound start, KeyBound limit, boolean descending, Visitor visitor, int earlierRows) { RunWorker worker = layers.worker;
+  private void scanLayers(
+      KeyBound start, KeyBound limit, boolean descending, Visitor visitor, int earlierRows) {
+    RunWorker worker = layers.worker;
     CachedReader reader = worker.readers.take(!layers.mayMiss);
     KeyBound lastRow = new KeyBound().set(start);
-    int rows = earlierRows; try { MergedCursor items = merge(start, limit, descending, reader);
-reader.found.clear();
-boolean wanted = true;
-for (; wanted && nextRow(items, lastRow, descending); rows++) { reader.found.add(items.item()); wanted = visitor.visit(items.item().low.key(), items.item().value()); } worker.onScanned(descending, rows);
-learn(start, wanted ? limit : lastRow, descending, reader);
+    int rows = earlierRows;
+    try {
+      MergedCursor items = merge(start, limit, descending, reader);
+      reader.found.clear();
+      boolean wanted = true;
+      for (; wanted && nextRow(items, lastRow, descending); rows++) {
+        reader.found.add(items.item());
+        wanted = visitor.visit(items.item().low.key(), items.item().value());
+      }
+      worker.onScanned(descending, rows);
+      learn(start, wanted ? limit : lastRow, descending, reader);
     } catch (CachedReader.Uncached uncached) {
       int more = Math.max(1, worker.likelyRows(descending) - rows);
       KeyBound from = lastRow.copy();
@@ -285,14 +336,16 @@ learn(start, wanted ? limit : lastRow, descending, reader);
   }
 
   /** Tells the cache what a scan has found. Memtables alone are quick enough without it. */
-private void learn(KeyBound start, KeyBound end, boolean descending, CachedReader reader) {
-if (layers.runs.length == 0) { return; }
-// Rows are mostly added beyond the highest, where the next descent will start.
-KeyBound high = !descending ? end : merge(start, null, false, reader).isEmpty() ? null : start;
-cacheForLearning().learn(this, descending ? end : start, high, reader.found);
-}
+  private void learn(KeyBound start, KeyBound end, boolean descending, CachedReader reader) {
+    if (layers.runs.length == 0) {
+      return;
+    }
+    // Rows are mostly added beyond the highest, where the next descent will start.
+    KeyBound high = !descending ? end : merge(start, null, false, reader).isEmpty() ? null : start;
+    cacheForLearning().learn(this, descending ? end : start, high, reader.found);
+  }
 
-private static void skim(MergedCursor items, int rows) {
+  private static void skim(MergedCursor items, int rows) {
     for (int left = rows; left > 0 && items.next(); ) {
       left -= items.item().kind == Item.ROW ? 1 : 0;
     }
@@ -321,7 +374,8 @@ private static void skim(MergedCursor items, int rows) {
     }
   }
 
-  private MergedCursor merge( KeyBound start, @Nullable KeyBound limit, boolean descending, CachedReader source) {
+  private MergedCursor merge(
+      KeyBound start, @Nullable KeyBound limit, boolean descending, CachedReader source) {
     GroupRoots roots = new GroupRoots(this, source);
     LayerCursor[] cursors = new LayerCursor[1 + layers.frozen.length + roots.runs.length];
     int count = 0;

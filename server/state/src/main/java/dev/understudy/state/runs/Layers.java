@@ -1,5 +1,4 @@
 package dev.understudy.state.runs;
-import dev.understudy.state.runs.block.RowCache;
 
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.Entry;
@@ -10,6 +9,7 @@ import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.Groups;
 import dev.understudy.state.rows.Miss;
 import dev.understudy.state.runs.block.CachedReader;
+import dev.understudy.state.runs.block.RowCache;
 import dev.understudy.state.runs.file.Run;
 import dev.understudy.state.runs.file.StoredRuns;
 import dev.understudy.state.runs.memtable.FrozenMemtable;
@@ -180,9 +180,13 @@ public final class Layers implements StoreCalls.Backing, Groups {
   }
 
   /** A backup would only pay for keeping them up to date. */
-@Override public void afterLastCall() { cacheOwner = 0; }
+  @Override
+  public void afterLastCall() {
+    cacheOwner = 0;
+  }
 
-@Override public void afterApplying(Entry entry) {
+  @Override
+  public void afterApplying(Entry entry) {
     changing();
     worker.charge(this);
   }

@@ -61,9 +61,11 @@ public final class MergedCursor {
   }
 
   /** Whether no layer has anything between the start and the limit. It opens no child. */
-boolean isEmpty() { return choose() == null; }
+  boolean isEmpty() {
+    return choose() == null;
+  }
 
-public LayerCursor item() {
+  public LayerCursor item() {
     return Objects.requireNonNull(item);
   }
 

@@ -1,5 +1,4 @@
 package dev.understudy.state.runs;
-import java.util.concurrent.atomic.AtomicLong;
 
 import dev.understudy.env.Environment;
 import dev.understudy.env.Work;
@@ -18,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * One thread that runs calls and applies entries for its share of the partitions, with a cache and
@@ -45,9 +45,9 @@ public final class RunWorker implements WorkQueue.Batches {
   public final CachedReader.Pool readers;
 
   /** Counts {@link Layers#cacheOwner}s. A call that runs aside may take one too. */
-final AtomicLong cacheOwners = new AtomicLong();
+  final AtomicLong cacheOwners = new AtomicLong();
 
-/** When each {@link ColdRead} that has not ended began, oldest first. It is for the loop. */
+  /** When each {@link ColdRead} that has not ended began, oldest first. It is for the loop. */
   final ArrayDeque<Long> fetchingSince = new ArrayDeque<>();
 
   private final RunEngine engine;

@@ -41,8 +41,8 @@ public final class Track extends Warmable {
   // The rest belongs to the loop.
   private @Nullable ArrayDeque<WorkQueue.Task> surplus;
 
-/** Queues the work that its owner has kept back, if any. That must come before any other task. */
-public @Nullable Runnable withheld;
+  /** Queues the work that its owner has kept back, if any. That must come before any other task. */
+  public @Nullable Runnable withheld;
 
   /** The number of its list in the {@link BatchedTasks}, which may be gone. */
   long gatheredAt;
@@ -123,9 +123,13 @@ public @Nullable Runnable withheld;
     return revocations - mark >= 2;
   }
 
-  void queueWithheld() { if (withheld != null) { withheld.run(); } }
+  void queueWithheld() {
+    if (withheld != null) {
+      withheld.run();
+    }
+  }
 
-boolean hasSurplus() {
+  boolean hasSurplus() {
     return surplus != null;
   }
 

@@ -158,7 +158,9 @@ public final class WorkQueue {
   public void add(Task task) {
     Track track = task.track();
     if (track != null) {
-      track.queueWithheld(); batchedTasks.release(track, enqueue); }
+      track.queueWithheld();
+      batchedTasks.release(track, enqueue);
+    }
     enqueue(task);
     count(task, task.weightBytes());
     if (task.isCall()) {
@@ -179,7 +181,9 @@ public final class WorkQueue {
    * slices, so that after a stall no call waits behind all of them.
    */
   public void addLater(Task task) {
-    Track track = Objects.requireNonNull(task.track()); track.queueWithheld(); batchedTasks.add(track, task);
+    Track track = Objects.requireNonNull(task.track());
+    track.queueWithheld();
+    batchedTasks.add(track, task);
     count(task, task.weightBytes());
     unripeBytes += task.weightBytes();
     unripeTasks++;

@@ -36,11 +36,15 @@ class DamageTest {
   private final Drive drive = rig.machine.drive();
   private final byte[] everything;
 
+  /** The loss of power may also bring back files that had been deleted. */
+  private final List<String> listedFiles;
+
   DamageTest() {
     apply(1000);
     everything = rig.readEverything();
     rig.checkpoint();
     rig.world.runFor(Duration.ofMinutes(2));
+    listedFiles = runFiles();
     rig.crash();
   }
 
@@ -197,8 +201,7 @@ class DamageTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aDamagedStateThatIsErasedIsSetAside(boolean crashes) {
-    List<String> names = runFiles();
-    names.forEach(name -> drive.write(name, Arrays.copyOf(drive.read(name), 100)));
+    runFiles().forEach(name -> drive.write(name, Arrays.copyOf(drive.read(name), 100)));
     rig.start();
     drive.freezeName(crashes ? StoreFiles.LIST : "");
 
@@ -212,7 +215,7 @@ class DamageTest {
     rig.world.runFor(Duration.ofSeconds(5));
 
     assertEquals(List.of(), runFiles());
-    names.forEach(name -> assertEquals(100, drive.list().get("damaged-" + name), name));
+    listedFiles.forEach(name -> assertEquals(100, drive.list().get("damaged-" + name), name));
   }
 
   @Test

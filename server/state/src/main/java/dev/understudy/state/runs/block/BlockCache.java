@@ -1,9 +1,9 @@
 package dev.understudy.state.runs.block;
-import java.nio.ByteOrder;
 
 import dev.understudy.state.runs.GroupRoots;
 import dev.understudy.state.runs.file.RunFile;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,28 +110,34 @@ public final class BlockCache {
   }
 
   /** Whether an entry that is in use should be entered again. */
-boolean isDueAgain(long address) { return next - address > capacity / 4 * 3; }
+  boolean isDueAgain(long address) {
+    return next - address > capacity / 4 * 3;
+  }
 
-int lengthAt(long address) { return chunkAt(address).getInt(offsetOf(address) + 2 * Long.BYTES); }
+  int lengthAt(long address) {
+    return chunkAt(address).getInt(offsetOf(address) + 2 * Long.BYTES);
+  }
 
-/** Where an entry's bytes start in its chunk. */
-int startOf(long address) { return offsetOf(address) + HEAD_BYTES; }
+  /** Where an entry's bytes start in its chunk. */
+  int startOf(long address) {
+    return offsetOf(address) + HEAD_BYTES;
+  }
 
-private synchronized void enter(long file, long offset, byte[] block, int at, int length) {
-long address = reserve(file, offset, length);
-chunkAt(address).put(startOf(address), block, at, length);
-publish(file, offset, address);
-}
+  private synchronized void enter(long file, long offset, byte[] block, int at, int length) {
+    long address = reserve(file, offset, length);
+    chunkAt(address).put(startOf(address), block, at, length);
+    publish(file, offset, address);
+  }
 
-/** Returns the entry's address. The caller holds the lock, as for all that takes or gives one. */
-long enter(long file, long offset, ByteBuffer bytes, int length) {
-long address = reserve(file, offset, length);
-chunkAt(address).put(startOf(address), bytes, 0, length);
-publish(file, offset, address);
-return address;
-}
+  /** Returns the entry's address. The caller holds the lock, as for all that takes or gives one. */
+  long enter(long file, long offset, ByteBuffer bytes, int length) {
+    long address = reserve(file, offset, length);
+    chunkAt(address).put(startOf(address), bytes, 0, length);
+    publish(file, offset, address);
+    return address;
+  }
 
-private long reserve(long file, long offset, int length) {
+  private long reserve(long file, long offset, int length) {
     if (slots.length == WAYS) {
       slots = new long[Integer.highestOneBit((int) Math.min(1 << 28, capacity / BYTES_FOR_A_SLOT))];
     }
@@ -144,9 +150,10 @@ private long reserve(long file, long offset, int length) {
         .putLong(start, file)
         .putLong(start + Long.BYTES, offset)
         .putInt(start + 2 * Long.BYTES, length);
-return address; }
+    return address;
+  }
 
-private void publish(long file, long offset, long address) {
+  private void publish(long file, long offset, long address) {
     long hash = hashOf(file, offset);
     int first = firstSlotOf(hash);
     int chosen = first;
@@ -161,26 +168,30 @@ private void publish(long file, long offset, long address) {
   }
 
   /** What {@link #find} would most likely give, without reading any entry. */
-long guess(long file, long offset) {
-long hash = hashOf(file, offset);
-int first = firstSlotOf(hash);
-long likely = 0;
-for (int slot = first; slot < first + WAYS; slot++) {
-likely = Math.max(likely, ((slots[slot] ^ hash) & TAG_MASK) == 0 ? slots[slot] : 0);
-}
-return next - (likely >>> TAG_BITS) > capacity ? -1 : likely >>> TAG_BITS;
-}
+  long guess(long file, long offset) {
+    long hash = hashOf(file, offset);
+    int first = firstSlotOf(hash);
+    long likely = 0;
+    for (int slot = first; slot < first + WAYS; slot++) {
+      likely = Math.max(likely, ((slots[slot] ^ hash) & TAG_MASK) == 0 ? slots[slot] : 0);
+    }
+    return next - (likely >>> TAG_BITS) > capacity ? -1 : likely >>> TAG_BITS;
+  }
 
-/** Reads one byte in so many from an address on. The caller must keep the sum. */
-int touch(long address, int length, int step) {
-ByteBuffer chunk = chunkAt(address);
-int sum = 0;
-for (int at = offsetOf(address), end = Math.min(chunk.limit(), at + length); at < end; at += step) { sum += chunk.get(at); }
-return sum;
-}
+  /** Reads one byte in so many from an address on. The caller must keep the sum. */
+  int touch(long address, int length, int step) {
+    ByteBuffer chunk = chunkAt(address);
+    int sum = 0;
+    for (int at = offsetOf(address), end = Math.min(chunk.limit(), at + length);
+        at < end;
+        at += step) {
+      sum += chunk.get(at);
+    }
+    return sum;
+  }
 
-/** An entry's address, or -1. */
-long find(long file, long offset) {
+  /** An entry's address, or -1. */
+  long find(long file, long offset) {
     long hash = hashOf(file, offset);
     int first = firstSlotOf(hash);
     for (int slot = first; slot < first + WAYS; slot++) {
@@ -216,7 +227,8 @@ long find(long file, long offset) {
     int number = (int) ((address >>> chunkBits) % chunks.length);
     ByteBuffer chunk = chunks[number];
     if (chunk == null) {
-      chunk = ByteBuffer.allocateDirect(chunkBytes - ALLOCATOR_BYTES).order(ByteOrder.nativeOrder());
+      chunk =
+          ByteBuffer.allocateDirect(chunkBytes - ALLOCATOR_BYTES).order(ByteOrder.nativeOrder());
       chunks[number] = chunk;
     }
     return chunk;

@@ -19,7 +19,7 @@ public final class CachedReader implements BlockSource {
 
   public final FoundRows found = new FoundRows();
 
-private final Pool pool;
+  private final Pool pool;
   private final byte[] room = new byte[ROOM_BYTES];
   private int used;
   private boolean waits;
@@ -38,12 +38,14 @@ private final Pool pool;
     private static final int MOST_FREE = 24;
 
     public final BlockingReads reads;
-    public final BlockCache cache; public final RowCache rows;
+    public final BlockCache cache;
+    public final RowCache rows;
     private final ArrayDeque<CachedReader> free = new ArrayDeque<>();
 
     public Pool(BlockingReads reads, long cacheBytes) {
       this.reads = reads;
-      cache = new BlockCache(cacheBytes); rows = new RowCache(cache);
+      cache = new BlockCache(cacheBytes);
+      rows = new RowCache(cache);
     }
 
     public synchronized CachedReader take(boolean waits) {

@@ -6,12 +6,12 @@ import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows that calls have read lately, by group, so that the next call finds them in one place
- * and merges no layers. They share the ring of a {@link BlockCache}, and its lock. Only what was
- * read gets in, and every change must be told, so what it knows is never old.
+ * The rows that calls have read lately, by group, so that the next call finds them in one place and
+ * merges no layers. They share the ring of a {@link BlockCache}, and its lock. Only what was read
+ * gets in, and every change must be told, so what it knows is never old.
  *
- * <p>A call may overflow its stack in here. A group that is left half changed counts as absent.
- * See journal/cost-of-a-write.md.
+ * <p>A call may overflow its stack in here. A group that is left half changed counts as absent. See
+ * journal/cost-of-a-write.md.
  */
 public final class RowCache {
   /** What {@link #get} gives for a key of which it knows nothing. */

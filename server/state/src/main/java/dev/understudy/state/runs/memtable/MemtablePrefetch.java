@@ -17,9 +17,12 @@ public record MemtablePrefetch(RunWorker worker) implements Prefetch.GroupWarmer
       links[i] = Memtable.hashOf(GroupKeys.of(names[i]), worker.tableSeed);
     }
     long[] owners = new long[count];
-for (int i = 0; i < count; i++) { owners[i] = ((Layers) backings[i]).cacheOwner; }
-sum += worker.readers.rows.warm(owners, links, count);
-for (int i = 0; i < count; i++) { Memtable table = ((Layers) backings[i]).active;
+    for (int i = 0; i < count; i++) {
+      owners[i] = ((Layers) backings[i]).cacheOwner;
+    }
+    sum += worker.readers.rows.warm(owners, links, count);
+    for (int i = 0; i < count; i++) {
+      Memtable table = ((Layers) backings[i]).active;
       tables[i] = table;
       sum += table == null ? 0 : table.arena.touchRoom();
     }
