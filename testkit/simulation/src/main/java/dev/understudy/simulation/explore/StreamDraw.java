@@ -14,9 +14,21 @@ final class StreamDraw {
 
   static Scenario addTo(Scenario drawn, long seed) {
     Dice dice = new Dice(SeededRandom.mix(seed, 270));
-    if (seed <= ScenarioDraw.LAST_GUARDED_SEED || dice.oneIn(3)) {
+    if (seed <= ScenarioDraw.LAST_GUARDED_SEED) {
       return drawn;
     }
+    return withRegroupings(dice.oneIn(3) ? drawn : withStreams(drawn, dice), seed);
+  }
+
+  /** Half of the seeds regroup, whether they begin with streams or gather lone partitions. */
+  private static Scenario withRegroupings(Scenario drawn, long seed) {
+    Dice dice = new Dice(SeededRandom.mix(seed, 271));
+    return dice.oneIn(2)
+        ? drawn
+        : drawn.with("settings.regroup", dice.pick(1, 1, 2, 4)).with("settings.store", "disk");
+  }
+
+  private static Scenario withStreams(Scenario drawn, Dice dice) {
     int streams = Math.min(drawn.fleet().partitions(), MOST_STREAMS);
     int each = streams > 12 ? dice.pick(2, 3) : dice.pick(2, 2, 3, 8, 30);
     int partitions = Math.max(drawn.fleet().partitions(), streams * each + dice.below(streams));
