@@ -360,7 +360,8 @@ public final class Planner {
       each.remove();
       if (!state.hasConfig(proposal.partition())) {
         continue;
-      } else if (holds.isHeld(proposal.partition())) {
+      }
+      if (holds.isHeld(proposal.partition())) {
         holds.park(proposal);
       } else if (state.config(proposal.partition()).version() == proposal.version()) {
         Draft draft = round.draft(proposal.partition());
