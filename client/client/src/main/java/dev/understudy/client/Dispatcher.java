@@ -524,7 +524,7 @@ final class Dispatcher implements NodeConnection.Listener {
 
   /**
    * Gives its open calls to the dispatcher of the cluster that has taken over, and ends. An attempt
-   * without an answer stays in doubt. Reads of a whole partition end without a word.
+   * without an answer stays in doubt. A call without a key keeps its partition's number.
    */
   void handOver(Dispatcher next) {
     List<Call> open = new ArrayList<>();
@@ -540,11 +540,13 @@ final class Dispatcher implements NodeConnection.Listener {
     next.shedder.takeRulesOf(shedder);
     open.sort(Comparator.comparingLong(call -> call.serial));
     for (Call call : open) {
-      if (call.key != null) {
-        call.lane = next.lane(Partitioning.partitionOf(call.key, next.routes.partitions()));
-        call.startedNanos = env.nanos();
-        next.start(call);
-      }
+      call.lane =
+          next.lane(
+              call.key == null
+                  ? call.lane.partition
+                  : Partitioning.partitionOf(call.key, next.routes.partitions()));
+      call.startedNanos = env.nanos();
+      next.start(call);
     }
   }
 

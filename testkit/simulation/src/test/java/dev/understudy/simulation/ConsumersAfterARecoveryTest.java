@@ -184,6 +184,24 @@ class ConsumersAfterARecoveryTest {
     }
   }
 
+  /** Its questions to the source are still open when its client moves. */
+  @Test
+  void aConsumerThatStartsInVainFollowsASwitch() {
+    try (TwoRegions regions = new TwoRegions(SEED, 1, 1)) {
+      Client client = regions.clientOf(regions.source);
+      create(client, GroupCommand.Start.OLDEST);
+      addToEachKey(regions, client, 1);
+      regions.finish(regions.enlist(false));
+      regions.finish(regions.switchOver());
+
+      TestConsumer consumer =
+          new TestConsumer(client, Kind.HANDLER, TwoRegions.SERVICE.description());
+      regions.run(ofSeconds(10));
+
+      assertEquals(Tokens.KEYS, consumer.got.size());
+    }
+  }
+
   @Test
   void aGroupIsToldOnceOfEachEmptiedPartitionAndGoesOnThere() {
     try (TwoRegions regions = new TwoRegions(SEED, PARTITIONS, 1)) {

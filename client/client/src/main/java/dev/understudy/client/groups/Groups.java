@@ -177,6 +177,7 @@ public final class Groups {
 
   /** Connects to the primaries of the partitions that no node names, or checks their routes. */
   void search() {
+    followCluster();
     BitSet missing = unnamed();
     int probes = 0;
     int at = lastProbed;
