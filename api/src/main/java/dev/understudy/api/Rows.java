@@ -49,7 +49,9 @@ public interface Rows {
 
   /** The number that {@link #key} encoded. */
   static long number(byte[] key) {
-    return ByteBuffer.wrap(key).getLong();
+    return key.length < Long.BYTES
+        ? ByteBuffer.wrap(key).getLong()
+        : (long) BigEndian.LONG.get(key, 0);
   }
 
   /** Sees rows in order. It must not change the store. */

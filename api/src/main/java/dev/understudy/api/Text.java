@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * String}. The framework then calls the overload, and decodes and copies nothing. Such an argument
  * holds on to the buffer in which it arrived, so keep its {@link #toString} if it must stay on the
  * heap.
+ *
+ * <p>The overload may also return a text wherever the declared result has a string, as in a record
+ * of its own with the same fields. That is sent as it is, so it must be UTF-8.
  */
 public final class Text {
   private final byte[] bytes;

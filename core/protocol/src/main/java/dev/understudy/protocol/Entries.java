@@ -86,22 +86,28 @@ public record Entries(long term, long firstIndex, int count, byte[] array, int o
 
   /** Takes the bytes of a run from another node, refusing whatever could not be applied. */
   public static Entries parse(byte[] bytes) {
-    return parse(bytes, 0, bytes.length, true);
-  }
-
-  static Entries parse(byte[] array, int offset, int length, boolean mayHaveSections) {
-    Decoder in = new Decoder(array, offset, length);
+    Decoder in = new Decoder(bytes);
     long term = in.getLong();
     long firstIndex = in.getVar();
+    return new Entries(
+        term, firstIndex, skipFromFirstIndex(in, bytes.length, term, firstIndex, true), bytes);
+  }
+
+  /** Checks the rest of a run that ends at that position, and returns the number of its entries. */
+  static int skipFromFirstIndex(
+      Decoder in, int end, long term, long firstIndex, boolean mayHaveSections) {
     Entry.skipAfterIndex(in, term, mayHaveSections);
     int count = 1;
-    for (; in.remaining() > 0; count++) {
+    for (; in.position() < end; count++) {
       if (in.getLong() != term || in.getVar() != firstIndex + count) {
         throw new MalformedException("the entries of a run do not follow one another");
       }
       Entry.skipAfterIndex(in, term, mayHaveSections);
     }
-    return new Entries(term, firstIndex, count, array, offset, length);
+    if (in.position() != end) {
+      throw new MalformedException("an entry reaches beyond its run");
+    }
+    return count;
   }
 
   public long lastIndex() {

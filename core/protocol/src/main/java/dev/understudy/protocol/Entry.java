@@ -37,6 +37,7 @@ public record Entry(
   private static final int HAS_CARRIED = 8;
   private static final int HAS_ID_RULES = 16;
   private static final int HAS_SECTIONS = 32;
+  private static final int USUAL_SECTIONS = 128;
   private static final byte[] NO_BYTES = {};
 
   /** A partition's entry. */
@@ -163,8 +164,9 @@ public record Entry(
   }
 
   private static List<Section> decodeSections(Decoder in, long term) {
-    List<Section> sections = new ArrayList<>();
-    for (int left = in.getCount(); left > 0; left--) {
+    int count = in.getCount();
+    List<Section> sections = new ArrayList<>(Math.min(count, USUAL_SECTIONS));
+    for (int left = count; left > 0; left--) {
       sections.add(Section.decode(in, term));
     }
     return sections;
@@ -201,7 +203,9 @@ public record Entry(
     if (parts == HAS_SECTIONS && !mayHaveSections) {
       throw new MalformedException("a section has sections");
     } else if (parts == HAS_SECTIONS) {
-      decodeSections(in, term);
+      for (int left = in.getCount(); left > 0; left--) {
+        Section.skip(in, term);
+      }
     }
     if ((parts & HAS_ID_RULES) != 0) {
       IdRules.decode(in);

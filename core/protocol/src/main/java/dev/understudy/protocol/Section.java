@@ -31,10 +31,25 @@ public record Section(int partition, long termBefore, Entries run) {
     int partition = in.getVarInt();
     long termBefore = term - in.getVar();
     int length = in.getCount();
-    Entries run = Entries.parse(in.array(), in.skip(length), length, false);
-    if (run.term() != term) {
+    int offset = in.position();
+    long firstIndex = firstIndexIn(in, term);
+    int count = Entries.skipFromFirstIndex(in, offset + length, term, firstIndex, false);
+    return new Section(
+        partition, termBefore, new Entries(term, firstIndex, count, in.array(), offset, length));
+  }
+
+  /** Refuses whatever {@link #decode} would. */
+  static void skip(Decoder in, long term) {
+    in.getVarInt();
+    in.getVar();
+    int end = in.getCount() + in.position();
+    Entries.skipFromFirstIndex(in, end, term, firstIndexIn(in, term), false);
+  }
+
+  private static long firstIndexIn(Decoder in, long term) {
+    if (in.getLong() != term) {
       throw new MalformedException("a section is not of its entry's term");
     }
-    return new Section(partition, termBefore, run);
+    return in.getVar();
   }
 }

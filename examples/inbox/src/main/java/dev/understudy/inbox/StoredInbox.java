@@ -5,7 +5,6 @@ import dev.understudy.api.Rows;
 import dev.understudy.api.Setting;
 import dev.understudy.api.Store;
 import dev.understudy.api.Text;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -101,21 +100,32 @@ public final class StoredInbox implements Inbox {
 
   @Override
   public List<Message> list(String user, int limit) {
+    return list(Text.of(user), limit).stream().map(Stored::decoded).toList();
+  }
+
+  /** A {@link Message} whose body is still as it was stored. */
+  public record Stored(long id, Text body, boolean read) {
+    Message decoded() {
+      return new Message(id, body.toString(), read);
+    }
+  }
+
+  /** The framework calls this one, which sends the bodies without decoding them. */
+  public List<Stored> list(Text user, int limit) {
     if (limit < 0) {
       throw new IllegalArgumentException("the limit must not be negative, but is " + limit);
     }
-    Rows rows = store.rows(user);
+    Rows rows = store.rows(user.toString());
     Header header = Header.of(rows);
     int wanted = Math.min(limit, header.held);
-    List<Message> messages = new ArrayList<>(wanted);
+    List<Stored> messages = new ArrayList<>(wanted);
     if (wanted > 0) {
       rows.descend(
           Rows.key(header.droppedUpTo + 1),
           Rows.key(header.newest),
           (key, body) -> {
             long id = Rows.number(key);
-            String text = new String(body, StandardCharsets.UTF_8);
-            messages.add(new Message(id, text, id <= header.readUpTo));
+            messages.add(new Stored(id, Text.view(body, 0, body.length), id <= header.readUpTo));
             return messages.size() < wanted;
           });
     }

@@ -44,6 +44,11 @@ public final class Decoder {
     return (int) Encoder.INT.get(bytes, skip(4));
   }
 
+  /** What {@link #getInt} would read there. */
+  public static int intAt(byte[] bytes, int position) {
+    return (int) Encoder.INT.get(bytes, position);
+  }
+
   public long getLong() {
     return (long) Encoder.LONG.get(bytes, skip(8));
   }

@@ -124,6 +124,13 @@ public final class Encoder {
     return this;
   }
 
+  /** Adds so many bytes, which the caller must fill in, and returns their place in the array. */
+  public int putRoom(int count) {
+    reserve(count);
+    length += count;
+    return length - count;
+  }
+
   /** As {@link #putRaw}, for bytes that never change. */
   public Encoder putShared(byte[] value, int offset, int count) {
     return putShared(value, offset, count, false);
@@ -225,6 +232,11 @@ public final class Encoder {
     ByteBuffer whole = ByteBuffer.allocate(wholeLength());
     parts(0).forEach(whole::put);
     return whole.array();
+  }
+
+  /** Takes back what was put after a position. Nothing shared may lie there. */
+  public void cutAt(int position) {
+    length = Math.min(length, position);
   }
 
   public void clear() {

@@ -1,7 +1,6 @@
 package dev.understudy.service.call;
 
 import dev.understudy.api.ServiceException;
-import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.consumers.GroupCommand;
 import dev.understudy.service.events.EventQuery;
@@ -15,9 +14,7 @@ public final class CallPeek {
   /** The {@link Signature#id} that a command names, or 0 if it names none. */
   public static int methodOf(byte[] command) {
     try {
-      return isAboutEvents(command)
-          ? EventQuery.METHOD_ID
-          : CommandHeader.read(new Decoder(command)).methodId();
+      return isAboutEvents(command) ? EventQuery.METHOD_ID : CommandHeader.methodIdOf(command);
     } catch (MalformedException none) {
       return 0;
     }

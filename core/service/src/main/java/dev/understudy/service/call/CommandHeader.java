@@ -36,6 +36,12 @@ public record CommandHeader(int methodId, @Nullable Shape readable) {
     return new CommandHeader(command.getInt(), readable);
   }
 
+  /** Allocates nothing for the usual command. */
+  static int methodIdOf(byte[] command) {
+    int first = command.length < Integer.BYTES ? SHAPE_FOLLOWS : Decoder.intAt(command, 0);
+    return first != SHAPE_FOLLOWS ? first : read(new Decoder(command)).methodId();
+  }
+
   public Encoder write(Encoder command) {
     if (readable != null) {
       readable.encode(command.putInt(SHAPE_FOLLOWS));

@@ -75,7 +75,7 @@ public final class TypedMethod {
   private TypedMethod(TypedMethod declared, Method overload) {
     method = declared.method;
     signature = declared.signature;
-    result = declared.result;
+    result = TextOverload.resultOf(overload, method, declared.result);
     invoker = Invoker.of(overload);
     commandHeader = declared.commandHeader;
     parameters = declared.parameters.clone();
@@ -119,7 +119,7 @@ public final class TypedMethod {
 
   /** This method as it is {@link #run} on instances of a class. */
   public TypedMethod runBy(Class<?> implementation) {
-    Method overload = TextOverload.of(method, implementation);
+    Method overload = TextOverload.of(method, result, implementation);
     return overload == null ? this : new TypedMethod(this, overload);
   }
 

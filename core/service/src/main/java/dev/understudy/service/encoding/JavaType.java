@@ -60,6 +60,19 @@ public record JavaType(Shape shape, Writer writer, Reader reader, @Nullable Obje
         null);
   }
 
+  /** A string that stays in UTF-8. */
+  static JavaType ofText() {
+    return of(
+        Shape.of(Shape.Kind.STRING),
+        (value, out) -> writeText((Text) value, out),
+        JavaType::readText);
+  }
+
+  private static void writeText(Text text, Encoder out) {
+    int at = out.putVar(text.lengthInBytes()).putRoom(text.lengthInBytes());
+    text.copyTo(out.array(), at);
+  }
+
   private static Text readText(Decoder in) {
     int length = in.getCount();
     return Text.view(in.array(), in.skip(length), length);
@@ -75,7 +88,7 @@ public record JavaType(Shape shape, Writer writer, Reader reader, @Nullable Obje
     }
   }
 
-  private boolean isAbsent(@Nullable Object value) {
+  boolean isAbsent(@Nullable Object value) {
     return shape.isOptional() && (value == null || value.equals(absent));
   }
 

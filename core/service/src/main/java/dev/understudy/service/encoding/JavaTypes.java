@@ -1,5 +1,6 @@
 package dev.understudy.service.encoding;
 
+import dev.understudy.api.Text;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.service.call.Invoker;
 import dev.understudy.service.schema.Field;
@@ -35,6 +36,7 @@ public final class JavaTypes {
       List.of(Map.class, SortedMap.class, NavigableMap.class, TreeMap.class);
 
   private static final JavaTypes COMPUTED = new JavaTypes(Use.COMPUTED);
+  private static final JavaTypes WITH_TEXTS = new JavaTypes(Use.OVERLOAD_RESULT);
   private static final JavaTypes ARGUMENTS = new JavaTypes(Use.ARGUMENT);
   private static final JavaTypes STORED = new JavaTypes(Use.ROW);
   private static final JavaTypes SAVED = new JavaTypes(Use.STATE);
@@ -49,6 +51,7 @@ public final class JavaTypes {
 
   enum Use {
     COMPUTED,
+    OVERLOAD_RESULT,
     ARGUMENT,
     ROW,
     STATE,
@@ -74,6 +77,11 @@ public final class JavaTypes {
   /** Throws {@link IllegalArgumentException}, saying what to use instead. */
   public static JavaType of(AnnotatedType type) {
     return COMPUTED.of(type, 0);
+  }
+
+  /** The same for a result that may have a {@link Text} wherever it could have a string. */
+  public static JavaType withTexts(AnnotatedType type) {
+    return WITH_TEXTS.of(type, 0);
   }
 
   /** The same for what callers send, which has limits. */
@@ -132,6 +140,8 @@ public final class JavaTypes {
             use == Use.EARLIER_ROW
                 ? in -> Scalars.readAsEarlier(kind, in)
                 : in -> Scalars.read(kind, in));
+      } else if (type == Text.class && use == Use.OVERLOAD_RESULT) {
+        return JavaType.ofText();
       } else if (type.isEnum()) {
         return enumeration(type);
       } else if (type.isRecord()) {
@@ -158,7 +168,8 @@ public final class JavaTypes {
   }
 
   private JavaType sortable(AnnotatedType annotated, int depth) {
-    JavaType key = of(annotated, depth);
+    // Only strings can be sorted.
+    JavaType key = (use == Use.OVERLOAD_RESULT ? COMPUTED : this).of(annotated, depth);
     return switch (key.shape().kind()) {
       case BYTES, RECORD, OPTIONAL, LIST, SET, MAP ->
           throw new IllegalArgumentException(
@@ -244,12 +255,15 @@ public final class JavaTypes {
     return JavaType.of(
         new Shape(Kind.RECORD, List.copyOf(fields)),
         (value, out) -> {
-          @Nullable Object[] values = new Object[types.length];
-          for (int i = 0; i < values.length; i++) {
-            values[i] = accessors[i].invokeUnchecked(value, null);
-          }
           int start = Tuples.begin(out);
-          JavaType.writeFields(types, values, out);
+          int end = out.length();
+          for (int i = 0; i < types.length; i++) {
+            Object field = accessors[i].invokeUnchecked(value, null);
+            types[i].writer().write(field, out);
+            end = types[i].isAbsent(field) ? end : out.length();
+          }
+          // Absent fields at its end are left out.
+          out.cutAt(end);
           Tuples.finish(out, start);
         },
         in ->

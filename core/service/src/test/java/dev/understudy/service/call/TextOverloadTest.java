@@ -11,6 +11,7 @@ import dev.understudy.api.Text;
 import dev.understudy.api.Write;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -78,6 +79,54 @@ class TextOverloadTest {
         assertThrows(IllegalArgumentException.class, () -> Services.bind(Ambiguous.class))
             .getMessage();
     assertTrue(refusal.contains("2 overloads of add"), refusal);
+  }
+
+  record Note(long id, String body, @Nullable String tag) {}
+
+  interface Pages {
+    @Write
+    List<Note> add(@Key String user);
+  }
+
+  record SentAsStored(Store store) implements Pages {
+    record Stored(long id, Text body, @Nullable Text tag) {}
+
+    @Override
+    public List<Note> add(String user) {
+      return List.of();
+    }
+
+    public List<Stored> add(Text user) {
+      return List.of(new Stored(1, user, null), new Stored(2, Text.of("été".repeat(99)), user));
+    }
+  }
+
+  record OtherFields(Store store) implements Pages {
+    record Stored(long id, Text text) {}
+
+    @Override
+    public List<Note> add(String user) {
+      return List.of();
+    }
+
+    public List<Stored> add(Text user) {
+      return List.of();
+    }
+  }
+
+  @Test
+  void aResultWithTextsArrivesAsTheDeclaredOne() {
+    assertEquals(
+        List.of(new Note(1, "ann", null), new Note(2, "été".repeat(99), "ann")),
+        call(SentAsStored.class, "ann"));
+  }
+
+  @Test
+  void aResultWithOtherFieldsIsRefused() {
+    String refusal =
+        assertThrows(IllegalArgumentException.class, () -> Services.bind(OtherFields.class))
+            .getMessage();
+    assertTrue(refusal.contains("but must return"), refusal);
   }
 
   private static Object call(Class<?> type, @Nullable Object... arguments) {

@@ -3,11 +3,12 @@ package dev.understudy.state.calls;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.Entries;
 import dev.understudy.state.work.WorkQueue;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
-import java.util.Set;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +33,13 @@ final class StagedRuns {
 
   private final Runnable onTick = this::onTick;
 
-  /** Oldest first. */
-  private final Set<Page> used = new LinkedHashSet<>();
+  /**
+   * By number, from 1. Nothing old points at one anew, which the collector would have to rescan.
+   */
+  private final List<Page> pages = new ArrayList<>(List.of(new Page(0, 0)));
 
-  private final ArrayDeque<Page> free = new ArrayDeque<>(0);
+  private final List<@Nullable StoreCalls> owners = new ArrayList<>(Collections.singleton(null));
+  private final IntArrayList free = new IntArrayList();
   private int countedRuns;
   private long countedSinceNanos;
   private boolean isBusy;
@@ -52,12 +56,12 @@ final class StagedRuns {
     if (++countedRuns == COUNTED_RUNS) {
       reviewPace();
     }
-    Page page = calls.staged;
+    Page page = calls.stagedPage == 0 ? null : pages.get(calls.stagedPage);
     if (page != null && !page.takes(run)) {
-      page.run();
+      release(page.number);
       page = null;
     }
-    if (page == null && isBusy && used.size() < mostPages && run.length() <= PAGE_BYTES / 2) {
+    if (page == null && isBusy && usedPages() < mostPages && run.length() <= PAGE_BYTES / 2) {
       page = open(calls, run);
     }
     if (page != null) {
@@ -75,10 +79,43 @@ final class StagedRuns {
 
   private Page open(StoreCalls calls, Entries first) {
     tickSoon();
-    Page page = free.isEmpty() ? new Page() : free.removeLast();
-    page.begin(calls, first);
-    used.add(page);
+    if (free.isEmpty()) {
+      free.addInt(pages.size());
+      pages.add(new Page(pages.size(), PAGE_BYTES));
+      owners.add(null);
+    }
+    Page page = pages.get(free.removeAt(free.size() - 1));
+    page.begin(first, env.nanos());
+    link(pages.get(0).older, page.number);
+    link(page.number, 0);
+    owners.set(page.number, calls);
+    calls.stagedPage = page.number;
+    calls.track.isWithheld = true;
     return page;
+  }
+
+  /** Queues the runs of the page with that number. */
+  void release(int number) {
+    Page page = pages.get(number);
+    StoreCalls calls = Objects.requireNonNull(owners.set(number, null));
+    calls.stagedPage = 0;
+    calls.track.isWithheld = false;
+    link(page.older, page.newer);
+    free.addInt(number);
+    calls.queueStaged(page.runs());
+  }
+
+  private void link(int older, int newer) {
+    pages.get(older).newer = newer;
+    pages.get(newer).older = older;
+  }
+
+  private int usedPages() {
+    return pages.size() - 1 - free.size();
+  }
+
+  private Page oldest() {
+    return pages.get(pages.get(0).newer);
   }
 
   private void tickSoon() {
@@ -92,57 +129,56 @@ final class StagedRuns {
     isTicking = false;
     long dueNanos = env.nanos() - LONGEST_NANOS;
     // Pages that were begun together must not fill the queue together.
-    while (!used.isEmpty() && used.iterator().next().begunNanos <= dueNanos && !queue.isLong()) {
-      used.iterator().next().run();
+    while (usedPages() > 0 && oldest().begunNanos <= dueNanos && !queue.isLong()) {
+      release(oldest().number);
     }
-    if (used.isEmpty()) {
+    if (usedPages() == 0) {
       isBusy &= countedSinceNanos > dueNanos;
       free.clear();
+      pages.subList(1, pages.size()).clear();
+      owners.subList(1, owners.size()).clear();
     } else {
       tickSoon();
     }
   }
 
-  /** One partition's consecutive runs of one term. Running it queues them. */
-  final class Page implements Runnable {
-    private final byte[] bytes = new byte[PAGE_BYTES];
-    private @Nullable StoreCalls owner;
-    private long begunNanos;
+  /** One partition's consecutive runs of one term. Those in use form a ring through page 0. */
+  private static final class Page {
+    final int number;
+    private final byte[] bytes;
+    int older;
+    int newer;
+    long begunNanos;
     private long term;
     private long firstIndex;
     private int count;
     private int length;
 
-    private void begin(StoreCalls calls, Entries first) {
-      owner = calls;
-      begunNanos = env.nanos();
+    Page(int number, int roomBytes) {
+      this.number = number;
+      bytes = new byte[roomBytes];
+    }
+
+    void begin(Entries first, long nowNanos) {
+      begunNanos = nowNanos;
       term = first.term();
       firstIndex = first.firstIndex();
       count = 0;
       length = 0;
-      calls.staged = this;
-      calls.track.withheld = this;
     }
 
-    private boolean takes(Entries run) {
+    boolean takes(Entries run) {
       return run.term() == term && run.length() <= PAGE_BYTES - length;
     }
 
-    private void add(Entries run) {
+    void add(Entries run) {
       System.arraycopy(run.array(), run.offset(), bytes, length, run.length());
       length += run.length();
       count += run.count();
     }
 
-    @Override
-    public void run() {
-      StoreCalls calls = Objects.requireNonNull(owner);
-      owner = null;
-      calls.staged = null;
-      calls.track.withheld = null;
-      used.remove(this);
-      free.add(this);
-      calls.queueStaged(new Entries(term, firstIndex, count, Arrays.copyOf(bytes, length)));
+    Entries runs() {
+      return new Entries(term, firstIndex, count, Arrays.copyOf(bytes, length));
     }
   }
 }

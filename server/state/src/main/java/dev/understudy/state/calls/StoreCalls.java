@@ -36,7 +36,9 @@ public final class StoreCalls {
   public final Track track;
   final CallHost shared;
   final Backing backing;
-  StagedRuns.@Nullable Page staged;
+
+  /** The number of its page in the {@link StagedRuns}, or 0. */
+  int stagedPage;
 
   private final int partition;
   private final Slots<CallToRead>.Queue held;
@@ -127,6 +129,7 @@ public final class StoreCalls {
     this.backing = backing;
     held = shared.heldReads.new Queue();
     track.workerParts = this::listWorkerParts;
+    track.releaseWithheld = () -> shared.stagedRuns.release(stagedPage);
   }
 
   /** See {@link dev.understudy.env.Warmable#listParts}. */

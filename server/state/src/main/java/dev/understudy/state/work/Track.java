@@ -41,8 +41,11 @@ public final class Track extends Warmable {
   // The rest belongs to the loop.
   private @Nullable ArrayDeque<WorkQueue.Task> surplus;
 
-  /** Queues the work that its owner has kept back, if any. That must come before any other task. */
-  public @Nullable Runnable withheld;
+  /** Whether its owner has kept work back, which must come before any other task. */
+  public boolean isWithheld;
+
+  /** Queues that work. It is set once, since the collector rescans an object after each store. */
+  public Runnable releaseWithheld = () -> {};
 
   /** The number of its list in the {@link BatchedTasks}, which may be gone. */
   long gatheredAt;
@@ -124,8 +127,8 @@ public final class Track extends Warmable {
   }
 
   void queueWithheld() {
-    if (withheld != null) {
-      withheld.run();
+    if (isWithheld) {
+      releaseWithheld.run();
     }
   }
 
