@@ -4,29 +4,52 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
+import dev.understudy.env.Environment.Level;
+import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.protocol.report.ReportMessage;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Streams divide and merge by themselves, and no write is lost or copied for that. */
 class RegroupingTest {
   private static final List<Integer> NODES = List.of(0, 1, 2);
   private static final List<String> USERS = IntStream.range(0, 40).mapToObj(n -> "u" + n).toList();
 
-  /** Each node should lead two streams. */
-  private static Story story(int partitions, int streams) {
-    return new Story(
-        1,
-        "settings.store",
-        "disk",
-        "fleet.partitions",
-        partitions,
-        "settings.streams",
-        streams,
-        "settings.regroup",
-        2);
+  /** Each node should lead two streams. The first regrouping comes about a second after this. */
+  private static Story story(int partitions, int streams, Object... more) {
+    Object[] usual = {
+      "settings.store",
+      "disk",
+      "fleet.partitions",
+      partitions,
+      "settings.streams",
+      streams,
+      "settings.regroup",
+      2
+    };
+    return new Story(1, Stream.concat(Stream.of(usual), Stream.of(more)).toArray());
+  }
+
+  private static void awaitDivision(Story story) {
+    assertEquals(1, sizes(story).size(), "it has been divided too soon");
+    story.await(() -> sizes(story).size() > 1);
+  }
+
+  private static void blackOut(Story story) {
+    NODES.forEach(node -> story.stop(node, Machine::powerLoss));
+    NODES.forEach(story::start);
+  }
+
+  private static void awaitAllWhole(Story story) {
+    new StoryOperator(story).awaitWhole();
   }
 
   /** An append gives the message's number, which shows that all earlier ones are there once. */
@@ -51,8 +74,7 @@ class RegroupingTest {
         story.run(Duration.ofMillis(100));
       }
       assertEquals(List.of(200, 200, 200, 200, 200, 200), sizes(story));
-      NODES.forEach(node -> story.stop(node, Machine::powerLoss));
-      NODES.forEach(story::start);
+      blackOut(story);
       appendToAll(story, ++written);
       assertEquals(0, story.count(Seen.copyReceived()));
     }
@@ -66,6 +88,247 @@ class RegroupingTest {
       appendToAll(story, 2);
       assertEquals(List.of(10, 10, 10, 10, 10, 10), sizes(story));
       assertEquals(0, story.count(Seen.copyReceived()));
+    }
+  }
+
+  @Test
+  void writesBeyondTheEndAreSentAgainAndTakeEffectOnce() {
+    try (Story story = story(60, 1)) {
+      story.backups().forEach(node -> story.node(node).drive().slow(Duration.ofMillis(20)));
+      for (long written = 1; sizes(story).size() == 1; written++) {
+        appendToAll(story, written);
+      }
+      assertTrue(
+          story.count(
+                  Seen.sent(
+                      CallMessage.Response.class,
+                      reply -> reply.status() == CallMessage.Status.UNCERTAIN))
+              > 0);
+    }
+  }
+
+  /** The log rolls all the time, and nothing has been flushed of the partitions that are idle. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 20, 200})
+  void aBlackoutAfterADivisionLosesNothing(int laterWrites) {
+    try (Story story = story(60, 1, "settings.segment_bytes", "16KB")) {
+      appendToAll(story, 1);
+      awaitDivision(story);
+      story.run(Duration.ofMillis(laterWrites > 1 ? 2000 : 0));
+      IntStream.range(0, laterWrites).forEach(unused -> story.client.append("y".repeat(4000)));
+
+      blackOut(story);
+
+      appendToAll(story, 2);
+      assertEquals(0, story.count(Seen.copyReceived()));
+    }
+  }
+
+  @Test
+  void theRowsOutliveTheParentsLog() {
+    try (Story story = story(60, 0, "settings.segment_bytes", "16KB")) {
+      appendToAll(story, 1);
+      story.await(() -> sizes(story).size() == 6);
+      for (int round = 0; round < 20; round++) {
+        story.run(ofSeconds(1));
+        IntStream.range(0, 10).forEach(unused -> story.client.append("y".repeat(4000)));
+      }
+      assertTrue(story.world.coverage().counts().get("a log that has ended is removed") >= 3 * 60);
+      appendToAll(story, 2);
+
+      blackOut(story);
+
+      appendToAll(story, 3);
+    }
+  }
+
+  @Test
+  void anImageFromBeforeTheEndTakesACopy() {
+    try (Story story = story(60, 1)) {
+      int behind = story.backups().get(0);
+      appendToAll(story, 1);
+      Drive.Snapshot image = story.image(behind);
+      appendToAll(story, 2);
+      awaitDivision(story);
+      story.run(Duration.ofMillis(100));
+
+      story.rollBack(behind, image);
+      story.start(behind);
+
+      story.run(ofSeconds(5));
+      awaitAllWhole(story);
+      assertEquals(6, story.count(Seen.copyReceived()));
+      appendToAll(story, 3);
+    }
+  }
+
+  @Test
+  void aDeposedPrimaryDoesNotReviveTheParent() {
+    try (Story story = story(60, 1, "fleet.nodes", 4, "settings.copy_delay", "1s")) {
+      int deposed = story.primary();
+      appendToAll(story, 1);
+      story.node(deposed).isolate();
+      awaitDivision(story);
+      appendToAll(story, 2);
+      story.world.cut(List.of(story.node(deposed)), story.managers());
+
+      story.node(deposed).rejoin();
+
+      story.run(ofSeconds(10));
+      appendToAll(story, 3);
+      assertEquals(0, story.count(Seen.logged(Level.ALARM)));
+    }
+  }
+
+  @Test
+  void anEndThatComesAfterTheNextTermIsRefused() {
+    try (Story story = story(60, 1)) {
+      int first = story.primary();
+      story.node(first).degradeNetwork(0, Duration.ofMillis(5));
+      story.awaitEvent(Seen.sent(ReportMessage.End.class));
+      Runnable heal = story.world.cutOneWay(List.of(story.node(first)), story.world.machines());
+      story.await(() -> story.primary() != first);
+      appendToAll(story, 1);
+
+      heal.run();
+
+      story.run(ofSeconds(10));
+      appendToAll(story, 2);
+    }
+  }
+
+  @Test
+  void managersThatMayBeImagesRegroupNothingUntilTheyHaveHeardEveryNode() {
+    try (Story story = story(60, 1, "fleet.nodes", 4)) {
+      int idle = IntStream.range(0, 4).filter(node -> !story.config().names(node)).sum();
+      story.stop(idle, Machine::powerLoss);
+      story.cluster.managers.forEach(manager -> manager.hold(Machine::powerLoss));
+      story.cluster.managers.forEach(Host::release);
+
+      story.run(ofSeconds(60));
+
+      assertEquals(List.of(60), sizes(story));
+      story.start(idle);
+      awaitDivision(story);
+    }
+  }
+
+  @Test
+  void aRebuildGoesOnWithChildrenOfWhichOneMemberHasHeard() {
+    try (Story story = story(60, 1)) {
+      appendToAll(story, 1);
+      List<Machine> backups = story.backups().stream().map(story::node).toList();
+      story.awaitEvent(Seen.received(ReportMessage.End.class));
+      Runnable hearPrimary = story.world.cut(backups, List.of(story.node(story.primary())));
+      Runnable hearManagers = story.world.cut(backups, story.managers());
+      awaitDivision(story);
+      story.run(Duration.ofMillis(20));
+      RebuildTest.wipeManagers(story, 2);
+      hearManagers.run();
+      story.run(ofSeconds(3));
+
+      new RebuildTest.Command(story).run(true);
+
+      hearPrimary.run();
+
+      awaitAllWhole(story);
+      appendToAll(story, 2);
+      assertEquals(6, sizes(story).size());
+      assertEquals(0, story.count(Seen.copyReceived()));
+    }
+  }
+
+  /** The parent's members have been drained, and keep its log until it is trimmed. */
+  @Test
+  void aLogThatHasEndedClaimsNothingInARebuild() {
+    try (Story story = story(60, 1, "fleet.nodes", 6)) {
+      List<Integer> first = story.config().nodes();
+      appendToAll(story, 1);
+      awaitDivision(story);
+      StoryOperator operator = new StoryOperator(story);
+      first.forEach(node -> operator.finish(new OperatorMessage.Drain(node)));
+      appendToAll(story, 2);
+      story.run(ofSeconds(5));
+      RebuildTest.wipeManagers(story, 2);
+      List<Integer> last = story.config().nodes();
+      last.forEach(story::wipe);
+      last.forEach(story::start);
+      story.run(ofSeconds(3));
+
+      new RebuildTest.Command(story).run(true);
+
+      story.assertWaits(ofSeconds(10));
+      assertTrue(story.configs().allMatch(config -> config.members().isEmpty()));
+    }
+  }
+
+  @Test
+  void recoverGoesOnFromWhatAFormerHoldsOfTheParent() {
+    try (Story story = story(60, 1, "fleet.nodes", 4, "settings.copy_delay", "4s")) {
+      int former = story.backups().get(0);
+      int other = story.backups().get(1);
+      // A stream that lacks a member is not divided.
+      story.stop(other, Machine::kill);
+      appendToAll(story, 1);
+      story.run(ofSeconds(2));
+      story.stop(former, Machine::kill);
+      story.start(other);
+      awaitDivision(story);
+      appendToAll(story, 2);
+      List<Integer> members = story.config().nodes();
+      members.forEach(story::wipe);
+      members.forEach(story::start);
+      story.start(former);
+
+      OperatorMessage.RecoveryOfAll offer = new StoryOperator(story).recoverAll();
+
+      assertTrue(offer.sample().get(0).loss().contains("from before a regrouping"));
+      appendToAll(story, 2);
+      story.stop(former, Machine::powerLoss);
+      story.start(former);
+      awaitAllWhole(story);
+      appendToAll(story, 3);
+    }
+  }
+
+  @Test
+  void aHotPartitionIsDividedOut() {
+    Object[] settings = {
+      "settings.store", "disk", "fleet.partitions", 60, "settings.streams", 6, "settings.regroup", 2
+    };
+    try (Story story = Story.withoutEvents(1, settings)) {
+      for (int step = 0; story.config().partitions().size() > 1; step++) {
+        assertTrue(step < 2000, () -> "still " + sizes(story));
+        IntStream.range(0, 20).forEach(unused -> story.client.send("unread", Story.USER));
+        story.run(Duration.ofMillis(10));
+      }
+      story.run(ofSeconds(60));
+      assertTrue(sizes(story).size() <= 8, () -> "the rest has not merged again: " + sizes(story));
+    }
+  }
+
+  @Test
+  void aPartitionThatIsDamagedOnEveryMemberIsDividedOut() {
+    try (Story story =
+        DamagedRowsTest.storyWithColdRows(
+            "fleet.partitions",
+            60,
+            "settings.streams",
+            3,
+            "settings.regroup",
+            1,
+            "fleet.nodes",
+            3)) {
+      NODES.forEach(node -> DamagedRowsTest.spoil(story, node, "u7", false));
+
+      story.run(ofSeconds(200));
+
+      assertEquals(1, story.config("u7").partitions().size());
+      // The other partitions can be copied again.
+      story.wipe(0);
+      story.start(0);
+      story.run(ofSeconds(30));
+      assertEquals(59, story.configs().filter(config -> config.isComplete(0)).count());
     }
   }
 }

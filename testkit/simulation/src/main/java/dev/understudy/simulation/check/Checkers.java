@@ -301,7 +301,7 @@ public final class Checkers {
     }
     acknowledgements.onConfigured(before, config);
     machines.onConfigured(before, config, clock.getAsLong());
-    retention.onConfigured(before, config);
+    retention.onConfigured(isNewOwner ? null : before, config);
     // A member that lacks a commit does harm only if it then has to lead, which few runs come to.
     if (config.forcedAt() <= primaries.newestTerm(partition)) {
       saved.requireOfMembers(config, floor);

@@ -46,8 +46,9 @@ final class Retention {
 
   void onConfigured(@Nullable Config before, Config config) {
     if (before == null) {
-      return;
-    }
+ keepers.remove(config.partition());
+ return;
+}
     int partition = config.partition();
     Map<Integer, Member> keeping = keepers.computeIfAbsent(partition, key -> new HashMap<>());
     if (before.isRecovering()) {
