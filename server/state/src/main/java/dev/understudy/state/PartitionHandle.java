@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionHandle implements PartitionState, HeapConverter.Owner {
   private static final long RETRY_NANOS = 1_000_000_000;
+  private static final long BUSY_NANOS = 10_000_000;
 
   private final NodeStates node;
   final int partition;
@@ -658,7 +659,14 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
 
   @Override
   public void exportRecoverable(Consumer<Snapshots.@Nullable Export> then) {
-    live().export(then);
+    if (durable == null) {
+      then.accept(null);
+    } else if (live() instanceof StreamState stream && stream.isBusy() && stream.stop() == null) {
+      // It may have yet to apply its parents' logs.
+      node.env.schedule(BUSY_NANOS, () -> exportRecoverable(then));
+    } else {
+      live().export(then);
+    }
   }
 
   @Override

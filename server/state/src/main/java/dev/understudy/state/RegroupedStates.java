@@ -91,6 +91,10 @@ final class RegroupedStates implements Regrouper {
     return StoredConfig.hasEnded(logs.partition(number).note());
   }
 
+  private boolean isClaimed(int number) {
+    return logs.partition(number).note().length > 0 && !hasEnded(number);
+  }
+
   private static Position baseOf(Config child) {
     return positionOf(Objects.requireNonNull(child.origin()).base());
   }
@@ -186,7 +190,8 @@ final class RegroupedStates implements Regrouper {
     }
     boolean isRecovered = origin.parents().isEmpty();
     List<Source> sources = isRecovered ? remnantsFor(child) : parentsFor(child);
-    if (sources.isEmpty()) {
+    // A stream that has ended may find at a start that its partitions have another state since.
+    if (sources.isEmpty() || sources.stream().anyMatch(each -> isClaimed(each.number()))) {
       return;
     }
     node.env.reached(isRecovered ? "a stream begins from remnants" : "a stream inherits its state");
@@ -229,7 +234,9 @@ final class RegroupedStates implements Regrouper {
   /** Only the node that was recovered from begins it, and only until its history has a floor. */
   private List<Source> remnantsFor(Config child) {
     Regrouping origin = Objects.requireNonNull(child.origin());
-    return origin.primary().sameDisk(logs.self()) && child.evidence().floor().equals(origin.base())
+    return origin.primary().sameDisk(logs.self())
+            && child.evidence().floor().equals(origin.base())
+            && !hasEnded(child.partition())
         ? usableRemnants(child.partition())
         : List.of();
   }

@@ -43,7 +43,8 @@ final class AncestorReplay {
       if (next == null) {
         done.run();
         return;
-      } else if (next.isEmpty()) {
+      } else if (next.isEmpty()
+          || (next.isLone() && !stream.partitions.numbers.contains(next.number()))) {
         left.remove();
         continue;
       }

@@ -46,9 +46,9 @@ final class Retention {
 
   void onConfigured(@Nullable Config before, Config config) {
     if (before == null) {
- keepers.remove(config.partition());
- return;
-}
+      keepers.remove(config.partition());
+      return;
+    }
     int partition = config.partition();
     Map<Integer, Member> keeping = keepers.computeIfAbsent(partition, key -> new HashMap<>());
     if (before.isRecovering()) {

@@ -175,7 +175,9 @@ public final class Ownership {
     PartitionLog log = logs.partition(number);
     EntryId end = cause == null ? null : cause.endOf(number);
     if (end != null && log.committedIndex() > end.index()) {
-      node.divergences.onDiverged(number, true);
+      // What a recovery has given up is set aside without an alarm.
+      node.divergences.onDiverged(
+          number, log.summary().lastTerm() >= Objects.requireNonNull(cause).forcedAt());
     } else if (end != null && new Position(end.index(), end.term()).isIn(log)) {
       log.truncateAfter(end.index());
       log.committed(end.index());
