@@ -268,6 +268,52 @@ class LogKeeperTest {
     }
   }
 
+  @Test
+  void twoNodesThatReturnBeyondACutTakeOverThroughItsLog() {
+    try (Story story = new Story(1)) {
+      List<Integer> absent = leaveOneNode(story);
+      int last = story.primary();
+      returnBeyondACut(story, absent);
+
+      story.await(() -> !story.config().hasLogKeeper() && story.config().filling().isEmpty());
+
+      story.wipe(last);
+      assertEquals(BOTH, story.client.bodies());
+    }
+  }
+
+  /** The only former with a state left before a write that the log keeper lacks. */
+  @Test
+  void oneThatCannotIsTriedOnlyOnce() {
+    try (Story story = new Story(1)) {
+      List<Integer> absent = story.backups();
+      int last = story.primary();
+      story.client.append("on all");
+      story.stop(absent.get(0), Machine::kill);
+      story.client.append("on two nodes");
+      story.wipe(absent.get(1));
+      story.client.append("beside the log keeper");
+      returnBeyondACut(story, absent);
+
+      long slow = 0;
+      for (int write = 0; write < 300; write++) {
+        long begun = story.world.nanos();
+        story.client.append("meanwhile");
+        slow += story.world.nanos() - begun > ofMillis(100).toNanos() ? 1 : 0;
+        story.run(ofMillis(200));
+      }
+
+      assertTrue(slow <= 1, slow + " writes were slow");
+      assertEquals(last, story.primary());
+    }
+  }
+
+  private static void returnBeyondACut(Story story, List<Integer> absent) {
+    story.world.cut(
+        List.of(story.node(story.primary())), absent.stream().map(story::node).toList());
+    absent.forEach(story::start);
+  }
+
   /** The last node's log no longer reaches back to the former's, which must take a full copy. */
   @Test
   void aFormerThatIsStillCopyingLosesNoWriteEither() {

@@ -16,9 +16,11 @@ import java.util.function.Predicate;
  */
 final class Succession {
   private final PartitionFacts facts;
+  private final FormersBeyondACut formersBeyondACut;
 
   Succession(PartitionFacts facts) {
     this.facts = facts;
+    formersBeyondACut = new FormersBeyondACut(facts);
   }
 
   void review(Draft draft) {
@@ -31,7 +33,7 @@ final class Succession {
     }
     if (!facts.holdsOffice(draft) || isGone(draft.primary(), draft)) {
       fillVacancy(draft);
-    } else if (draft.hasNewTerm()) {
+    } else if (draft.hasNewTerm() || formersBeyondACut.isTrying(draft)) {
       return;
     } else if (isBlamedForCuts(draft)) {
       replaceForCuts(draft);
@@ -52,6 +54,8 @@ final class Succession {
           draft,
           each -> facts.takesConnections(each) && facts.isSure(each),
           "manager: a primary that cannot be dialled is replaced");
+    } else {
+      formersBeyondACut.review(draft);
     }
   }
 
