@@ -8,6 +8,7 @@
     <file><source>../../examples/run</source><outputDirectory>examples</outputDirectory><fileMode>0755</fileMode></file>
     <file><source>../../pom.xml</source><outputDirectory>lib</outputDirectory><destName>parent.pom</destName></file>
     <file><source>${project.build.directory}/rocksdbjni-linux.jar</source><outputDirectory>lib</outputDirectory></file>
+    <file><source>${project.build.directory}/zstd-jni-linux.jar</source><outputDirectory>lib</outputDirectory></file>
     <file><source>../../client/shaded/target/understudy-remote-${project.version}.jar</source><outputDirectory>client</outputDirectory></file>
     <file><source>../../client/shaded/pom.xml</source><outputDirectory>client</outputDirectory></file>
     <file><source>../../examples/web/run</source><outputDirectory>examples/web</outputDirectory><fileMode>0755</fileMode></file>
@@ -35,7 +36,7 @@
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
-      <excludes><exclude>org.rocksdb:rocksdbjni</exclude></excludes>
+      <excludes><exclude>org.rocksdb:rocksdbjni</exclude><exclude>com.github.luben:zstd-jni</exclude></excludes>
     </dependencySet>
   </dependencySets>
 </assembly>

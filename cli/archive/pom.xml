@@ -39,6 +39,15 @@
             </configuration>
           </execution>
           <execution>
+            <id>zstd</id>
+            <phase>package</phase>
+            <goals><goal>single</goal></goals>
+            <configuration>
+              <descriptors><descriptor>zstd.xml</descriptor></descriptors>
+              <finalName>zstd-jni-linux</finalName>
+            </configuration>
+          </execution>
+          <execution>
             <id>contents</id>
             <phase>package</phase>
             <goals><goal>single</goal></goals>

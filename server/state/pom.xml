@@ -16,6 +16,7 @@
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-emulator</artifactId><scope>test</scope></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-inbox</artifactId><scope>test</scope></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-runtime</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>com.github.luben</groupId><artifactId>zstd-jni</artifactId></dependency>
     <dependency><groupId>org.agrona</groupId><artifactId>agrona</artifactId></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-marks</artifactId><scope>test</scope></dependency>
   </dependencies>

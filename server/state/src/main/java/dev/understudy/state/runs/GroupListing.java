@@ -4,10 +4,10 @@ import dev.understudy.state.DiskStore;
 import dev.understudy.state.runs.block.BlockSource;
 import dev.understudy.state.runs.block.CachedReader;
 import dev.understudy.state.runs.block.GroupKeys;
-import dev.understudy.state.runs.block.Item;
 import dev.understudy.state.runs.block.KeyBound;
-import dev.understudy.state.runs.block.TreeCursor;
-import dev.understudy.state.runs.file.Run;
+import dev.understudy.state.runs.block.KeyRange;
+import dev.understudy.state.runs.block.SharedKeys;
+import dev.understudy.state.runs.file.Tier;
 import dev.understudy.state.runs.memtable.FrozenMemtable;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,17 +50,16 @@ record GroupListing(Layers layers, byte[] prefix, int limit) {
 
   private List<byte[]> inRuns(BlockSource source) {
     List<byte[]> names = new ArrayList<>();
-    KeyBound start = GroupKeys.startOf(prefix);
-    KeyBound end = GroupKeys.endOf(prefix);
-    for (Run run : layers.runs) {
-      TreeCursor at = new TreeCursor(run, source, run.root(source), false, start);
-      while (at.valid && at.low.compareTo(end) < 0 && names.size() < limit) {
-        if (at.kind == Item.CHILD) {
-          at.open(start);
-        } else {
-          names.add(GroupKeys.nameOf(at.low.key()));
-          at.advance();
-        }
+    // The first group would be that of the ids.
+    KeyBound start = prefix.length == 0 ? KeyBound.after(prefix) : GroupKeys.startOf(prefix);
+    KeyRange range =
+        new KeyRange(
+            SharedKeys.under(layers.prefix, start),
+            SharedKeys.under(layers.prefix, GroupKeys.endOf(prefix)));
+    for (Tier tier : layers.runs.tiers) {
+      TierWalk walk = new TierWalk(tier, range, source, null);
+      for (KeyBound key; names.size() < limit && (key = walk.nextGroup()) != null; walk.pass()) {
+        names.add(GroupKeys.nameOf(SharedKeys.inside(layers.prefix, key).key()));
       }
     }
     return names;

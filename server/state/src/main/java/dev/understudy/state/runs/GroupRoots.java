@@ -5,6 +5,7 @@ import dev.understudy.state.runs.block.Block;
 import dev.understudy.state.runs.block.CachedReader;
 import dev.understudy.state.runs.block.Item;
 import dev.understudy.state.runs.block.KeyBound;
+import dev.understudy.state.runs.block.SharedKeys;
 import dev.understudy.state.runs.file.Run;
 import dev.understudy.state.runs.memtable.Arena;
 import java.util.Arrays;
@@ -31,13 +32,15 @@ public final class GroupRoots {
 
   private final @Nullable Block[] roots;
   private final GroupRows group;
+  private final KeyBound key;
   private final CachedReader reader;
   private boolean hasSearched;
 
   GroupRoots(GroupRows group, CachedReader reader) {
     this.group = group;
     this.reader = reader;
-    runs = group.layers.runs;
+    key = SharedKeys.under(group.layers.prefix, KeyBound.before(group.groupKey));
+    runs = group.layers.runs.covering(key);
     roots = new Block[runs.length];
     Block note = group.layers.hasNotes ? reader.note(group.noteName()) : null;
     if (note != null) {
@@ -70,7 +73,7 @@ public final class GroupRoots {
     if (root == null) {
       Run run = runs[index];
       Item found = new Item();
-      boolean isThere = run.find(run.root(reader), KeyBound.before(group.groupKey), reader, found);
+      boolean isThere = run.find(run.root(reader), key, reader, found);
       root = isThere ? Block.inside(found) : ABSENT;
       roots[index] = root;
       hasSearched = true;

@@ -93,7 +93,7 @@ final class GroupRows implements Rows, RowCache.Group {
       return value;
     } else if (isInMemory(row, item)) {
       return valueOf(item);
-    } else if (layers.runs.length == 0) {
+    } else if (layers.runs.isEmpty()) {
       return null;
     }
     value = stored(row, isFirst);
@@ -337,7 +337,7 @@ final class GroupRows implements Rows, RowCache.Group {
 
   /** Tells the cache what a scan has found. Memtables alone are quick enough without it. */
   private void learn(KeyBound start, KeyBound end, boolean descending, CachedReader reader) {
-    if (layers.runs.length == 0) {
+    if (layers.runs.isEmpty()) {
       return;
     }
     // Rows are mostly added beyond the highest, where the next descent will start.

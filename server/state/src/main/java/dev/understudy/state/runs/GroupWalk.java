@@ -1,67 +1,61 @@
 package dev.understudy.state.runs;
 
-import dev.understudy.env.BlockingReads;
-import dev.understudy.state.runs.block.Block;
-import dev.understudy.state.runs.block.Item;
 import dev.understudy.state.runs.block.KeyBound;
+import dev.understudy.state.runs.block.KeyRange;
 import dev.understudy.state.runs.block.LayerCursor;
-import dev.understudy.state.runs.block.StreamReader;
-import dev.understudy.state.runs.block.TreeCursor;
-import dev.understudy.state.runs.file.Run;
+import dev.understudy.state.runs.block.SharedKeys;
 import dev.understudy.state.runs.memtable.Memtable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Goes through all groups of some layers in order, as a flush, a merge and an export do. */
+/**
+ * Goes through the groups of some layers in order, as a flush, a merge and an export do. It reads,
+ * so it is not for the loop.
+ */
 public final class GroupWalk {
-  public static final KeyBound START = KeyBound.before(new byte[0]);
-
-  /** The key of the present group. */
+  /** The key of the present group, as runs have it. */
   public final KeyBound group = new KeyBound();
 
   private final List<Memtable> tables;
+  private final byte[] prefix;
   private final Memtable.Named[][] sorted;
   private final int[] passed;
-  private final TreeCursor[] trees;
-  private final StreamReader[] readers;
+
+  /** The key of each memtable's next group, with the prefix. */
+  private final @Nullable KeyBound[] next;
+
+  private final List<TierWalk> tiers;
   private final LayerCursor[] cursors;
-  private final TreeCursor[] inGroup;
   private final MergedCursor items;
 
-  /** The layers are newest first. It reads, so it is not for the loop. */
-  public GroupWalk(List<Memtable> tables, List<Run> runs, BlockingReads reads) {
+  /**
+   * The layers are newest first.
+   *
+   * @param prefix what runs have in front of the keys of the memtables' groups
+   */
+  public GroupWalk(List<Memtable> tables, byte[] prefix, List<TierWalk> tiers) {
     this.tables = tables;
-    sorted = tables.stream().map(Memtable::sortedGroups).toArray(Memtable.Named[][]::new);
+    this.prefix = prefix;
+    this.tiers = tiers;
+    sorted = new Memtable.Named[tables.size()][];
     passed = new int[tables.size()];
-    trees = new TreeCursor[runs.size()];
-    inGroup = new TreeCursor[runs.size()];
-    readers = new StreamReader[runs.size()];
-    cursors = new LayerCursor[tables.size() + runs.size()];
-    for (int i = 0; i < trees.length; i++) {
-      Run run = runs.get(i);
-      readers[i] = new StreamReader(reads);
-      trees[i] = new TreeCursor(run, readers[i], run.root(readers[i]), false, null);
-      inGroup[i] = new TreeCursor(run, readers[i], run.root(readers[i]), false, null);
+    next = new KeyBound[tables.size()];
+    for (int i = 0; i < sorted.length; i++) {
+      sorted[i] = tables.get(i).sortedGroups();
+      next[i] = nextIn(i);
     }
-    items = new MergedCursor(cursors, 0, false, START, null);
+    cursors = new LayerCursor[tables.size() + tiers.size()];
+    items = new MergedCursor(cursors, 0, false, KeyRange.START, null);
   }
 
-  /** Chooses among the items of runs. The group is null in the tree of groups. */
-  public interface Choice {
-    boolean wants(Run run, @Nullable KeyBound group, Item item);
+  public GroupWalk(List<TierWalk> tiers) {
+    this(List.of(), SharedKeys.NO_PREFIX, tiers);
   }
 
-  /** Leaves the other items out, and unread. It must not have begun. */
-  public GroupWalk only(@Nullable Choice choice) {
-    if (choice == null) {
-      return this;
-    }
-    for (int i = 0; i < trees.length; i++) {
-      Run run = trees[i].run();
-      trees[i].only(item -> choice.wants(run, null, item));
-      inGroup[i].only(item -> choice.wants(run, group, item));
-    }
-    return this;
+  private @Nullable KeyBound nextIn(int table) {
+    return passed[table] < sorted[table].length
+        ? SharedKeys.under(prefix, sorted[table][passed[table]].key())
+        : null;
   }
 
   /** Those of the present group. There are none before the first. */
@@ -69,41 +63,39 @@ public final class GroupWalk {
     return items;
   }
 
-  /** The request ids of one of its runs. */
-  public byte[] storedIds(int run) {
-    return trees[run].run().ids(readers[run]);
-  }
-
   public boolean nextGroup() {
     KeyBound least = null;
-    for (int i = 0; i < sorted.length; i++) {
-      if (passed[i] < sorted[i].length) {
-        KeyBound key = sorted[i][passed[i]].key();
-        least = least == null || key.compareTo(least) < 0 ? key : least;
-      }
+    for (KeyBound key : next) {
+      least = earlier(least, key);
     }
-    for (TreeCursor tree : trees) {
-      tree.openAll();
-      least = tree.valid && (least == null || tree.low.compareTo(least) < 0) ? tree.low : least;
+    for (TierWalk tier : tiers) {
+      least = earlier(least, tier.nextGroup());
     }
     if (least == null) {
       return false;
     }
     group.set(least);
     int count = 0;
-    for (int i = 0; i < sorted.length; i++) {
-      if (passed[i] < sorted[i].length && sorted[i][passed[i]].key().compareTo(group) == 0) {
+    for (int i = 0; i < next.length; i++) {
+      if (isPresent(next[i])) {
         cursors[count++] = tables.get(i).cursor(sorted[i][passed[i]++].group(), false, null);
+        next[i] = nextIn(i);
       }
     }
-    for (int i = 0; i < trees.length; i++) {
-      TreeCursor tree = trees[i];
-      if (tree.valid && tree.low.compareTo(group) == 0) {
-        cursors[count++] = inGroup[i].restartIn(Block.inside(tree));
-        tree.advance();
+    for (TierWalk tier : tiers) {
+      if (isPresent(tier.nextGroup())) {
+        cursors[count++] = tier.enter(group);
       }
     }
-    items.restart(count, START);
+    items.restart(count, KeyRange.START);
     return true;
+  }
+
+  private boolean isPresent(@Nullable KeyBound key) {
+    return key != null && key.compareTo(group) == 0;
+  }
+
+  private static @Nullable KeyBound earlier(@Nullable KeyBound one, @Nullable KeyBound other) {
+    return one == null || (other != null && other.compareTo(one) < 0) ? other : one;
   }
 }

@@ -10,7 +10,7 @@ import dev.understudy.state.rows.Groups;
 import dev.understudy.state.rows.Miss;
 import dev.understudy.state.runs.block.CachedReader;
 import dev.understudy.state.runs.block.RowCache;
-import dev.understudy.state.runs.file.Run;
+import dev.understudy.state.runs.file.RunList;
 import dev.understudy.state.runs.file.StoredRuns;
 import dev.understudy.state.runs.memtable.FrozenMemtable;
 import dev.understudy.state.runs.memtable.Memtable;
@@ -42,10 +42,22 @@ public final class Layers implements StoreCalls.Backing, Groups {
   /** Newest first, as are the runs under them. */
   FrozenMemtable[] frozen = NONE_FROZEN;
 
-  Run[] runs;
+  RunList runs;
 
-  /** When the active memtable was begun. */
-  long changedNanos;
+  /** That of the runs. */
+  StoredRuns stored;
+
+  /** What precedes the keys of its groups in those. */
+  final byte[] prefix;
+
+  /** What it goes over to once no other thread reads its layers. */
+  StoredRuns nextStored;
+
+  /** How many of its oldest memtables that has taken in. */
+  int flushed;
+
+  /** Where {@link ChangedLayers} has it, or -1. */
+  int placeAmongChanged = -1;
 
   /** The part of the active memtable that the worker has counted. */
   long chargedBytes;
@@ -78,19 +90,24 @@ public final class Layers implements StoreCalls.Backing, Groups {
   /** Stretches of deleted rows that the running call has stepped over. */
   private @Nullable List<Runnable> shortcuts;
 
-  Layers(RunState state, RunWorker worker, StoredRuns stored, @Nullable String damage) {
+  Layers(RunState state, Position found, @Nullable String damage) {
     this.state = state;
-    this.worker = worker;
+    this.found = found;
     this.damage = damage;
-    partition = stored.partition();
-    found = stored.position();
-    runs = stored.runs().toArray(Run[]::new);
+    worker = state.shard.worker;
+    partition = state.partition;
+    stored = state.shard.stored();
+    nextStored = stored;
+    runs = stored.runs();
+    prefix = stored.prefixOf(partition);
   }
 
   @Override
   public PartitionMachine machine() {
     if (machine == null) {
-      machine = worker.host.machine(() -> this, found, runs.length == 0 ? NO_IDS : storedIds());
+      machine =
+          worker.host.machine(
+              () -> this, found, stored.isShared() && found.index() == 0 ? NO_IDS : storedIds());
     }
     return machine;
   }
@@ -98,9 +115,9 @@ public final class Layers implements StoreCalls.Backing, Groups {
   private byte[] storedIds() {
     CachedReader reader = worker.readers.take(true);
     try {
-      return runs[0].ids(reader);
+      return stored.idsOf(partition, reader);
     } catch (BadRead bad) {
-      if (goesWithout(bad)) {
+      if (goesWithout(stored.isShared() ? bad.ofIds(partition, found) : bad)) {
         return Objects.requireNonNull(replacedIds);
       }
       throw bad;
@@ -194,9 +211,8 @@ public final class Layers implements StoreCalls.Backing, Groups {
   /** Whether the active memtable hides more than it holds, by the sizes of the lowest run. */
   boolean hasDeleted() {
     return active != null
-        && runs.length > 0
-        && runs[runs.length - 1].hiddenBytes(active.deletions, active.coveredBytes)
-            > active.bytes();
+        && !runs.isEmpty()
+        && runs.lowest().hiddenBytes(active.deletions, active.coveredBytes) > active.bytes();
   }
 
   /** Null if nothing has changed. */
@@ -206,9 +222,9 @@ public final class Layers implements StoreCalls.Backing, Groups {
       return null;
     }
     active = null;
-    boolean isFirst = frozen.length + runs.length == 0;
+
     FrozenMemtable made =
-        new FrozenMemtable(state, table, machine().position(), machine().encodeIds(), isFirst);
+        new FrozenMemtable(state, table, machine().position(), machine().encodeIds());
     FrozenMemtable[] more = new FrozenMemtable[frozen.length + 1];
     System.arraycopy(frozen, 0, more, 1, frozen.length);
     more[0] = made;
@@ -216,10 +232,15 @@ public final class Layers implements StoreCalls.Backing, Groups {
     return made;
   }
 
-  /** Goes over to other runs, which have taken in so many of the oldest memtables. */
-  void use(List<Run> next, int flushed) {
-    runs = next.toArray(Run[]::new);
-    int left = frozen.length - flushed;
+  void useNextRuns() {
+    stored = nextStored;
+    runs = stored.runs();
+    if (flushed == 0) {
+      return;
+    }
+    // A closed one has let go of them already.
+    int left = Math.max(0, frozen.length - flushed);
+    flushed = 0;
     for (int i = left; i < frozen.length; i++) {
       worker.onLeft(frozen[i]);
       frozen[i].table().release();
@@ -245,7 +266,7 @@ public final class Layers implements StoreCalls.Backing, Groups {
 
   @Override
   public void onFailedRead(DiskStore.Failure failed) {
-    state.health.onFailed("a call", failed);
+    state.onFailedRead("a call", failed);
   }
 
   @Override

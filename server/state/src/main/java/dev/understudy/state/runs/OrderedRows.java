@@ -3,20 +3,23 @@ package dev.understudy.state.runs;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.state.runs.block.GroupKeys;
 import dev.understudy.state.runs.block.KeyBound;
+import dev.understudy.state.runs.block.SharedKeys;
 import dev.understudy.state.runs.file.Run;
 import dev.understudy.state.runs.file.RunBuilder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Builds a partition's only run from rows that come from outside, and checks their order. */
+/** Adds one partition to a run, from rows that come from outside, and checks their order. */
 public final class OrderedRows {
   public static final String DISORDER = "its rows are out of order";
 
   private final RunBuilder builder;
+  private final byte[] prefix;
   private byte[] groupKey = {};
   private byte @Nullable [] lastKey;
 
-  OrderedRows(RunBuilder builder) {
+  OrderedRows(RunBuilder builder, byte[] prefix) {
+    this.prefix = prefix;
     this.builder = builder;
   }
 
@@ -27,7 +30,7 @@ public final class OrderedRows {
     if (order < 0) {
       throw new MalformedException(DISORDER);
     } else if (order > 0) {
-      builder.endGroup(KeyBound.before(groupKey));
+      endGroup();
       groupKey = key;
       lastKey = null;
     }
@@ -43,7 +46,11 @@ public final class OrderedRows {
   }
 
   Run end(byte[] ids, long nowHour) {
-    builder.endGroup(KeyBound.before(groupKey));
+    endGroup();
     return builder.endRun(ids, 0, 0, nowHour);
+  }
+
+  void endGroup() {
+    builder.endGroup(SharedKeys.under(prefix, KeyBound.before(groupKey)));
   }
 }

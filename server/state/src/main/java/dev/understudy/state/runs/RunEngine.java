@@ -15,6 +15,8 @@ import dev.understudy.state.runs.compaction.Merger;
 import dev.understudy.state.runs.compaction.SpaceReclaimer;
 import dev.understudy.state.runs.compaction.WriteFailures;
 import dev.understudy.state.runs.file.Catalog;
+import dev.understudy.state.runs.file.Piece;
+import dev.understudy.state.runs.file.RunList;
 import dev.understudy.state.runs.file.StoreManifest;
 import dev.understudy.state.runs.file.StoreOpening;
 import dev.understudy.state.runs.file.StoredRuns;
@@ -22,12 +24,19 @@ import dev.understudy.state.runs.repair.RunRepair;
 import dev.understudy.state.runs.repair.Scrubber;
 import dev.understudy.state.work.ProcessDamage;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The disk store of one loop. Its workers share the files, so their number may change freely. */
@@ -35,7 +44,7 @@ public final class RunEngine implements Engine {
   /** 2^32 over the golden ratio. It spreads evenly the strides in which partitions are placed. */
   private static final int SCATTER = 0x9E3779B9;
 
-  /** With a larger surplus in one partition, writes wait for the merges. */
+  /** With a larger surplus in one shard, writes wait for the merges. */
   private static final int MOST_RUNS = 25;
 
   private static final int UNWRITTEN_SHARE = 8;
@@ -54,14 +63,19 @@ public final class RunEngine implements Engine {
   /** Every partition that has a state here, though it may be closed. */
   private final Map<Integer, RunState> states = new LinkedHashMap<>();
 
+  private final Set<Shard> shards = new LinkedHashSet<>();
+  private final boolean hasTinyPieces;
+
   /** Whether a {@link RunRepair} writes. One at a time does, as each counts on the free space. */
   public boolean isMending;
 
+  private boolean isOpen;
   private int withManyRuns;
   private int withTooManyRuns;
 
   public RunEngine(Host host, DiskStore store) {
     this.host = host;
+    hasTinyPieces = host.env().rarely("the store cuts tiny pieces");
     writeFailures = new WriteFailures(host);
     catalog = new Catalog(host, writeFailures);
     flusher = new Flusher(this);
@@ -89,32 +103,52 @@ public final class RunEngine implements Engine {
       if (!catalog.files().isEmpty() && !host.events().admits(manifest.owner(), "The disk store")) {
         return;
       }
-      TreeMap<Integer, StoredRuns> latest = new TreeMap<>();
-      for (StoredRuns stored : manifest.states()) {
-        latest.merge(
-            stored.partition(),
-            stored,
-            (one, other) -> one.position().index() > other.position().index() ? one : other);
-      }
-      for (StoredRuns stored : latest.values()) {
+      for (StoredRuns stored : manifest.latest()) {
         adopt(stored);
-        positions.put(stored.partition(), stored.position());
+        for (int i = 0; i < stored.positions().size(); i++) {
+          positions.put(stored.positions().partitionAt(i), stored.positions().at(i));
+        }
       }
       catalog.onOpened(manifest);
     }
+    isOpen = true;
     spaceReclaimer.start();
     new Scrubber(this).start();
     // Writes may be waiting for a merge that the last process did not finish.
-    states.values().forEach(merger::consider);
-    states.values().forEach(garbageEstimator::consider);
+    shards.forEach(this::considerMerging);
+
     then.accept(positions);
   }
 
-  /** Makes those runs the state of a partition that has none. The durable list must have them. */
+  /** Makes those runs the states of partitions that have none. The durable list must have them. */
   public void adopt(StoredRuns stored) {
-    RunState state = new RunState(this, stored, damageOf(stored));
-    states.put(stored.partition(), state);
-    catalog.adopt(state, stored);
+    Shard shard = newShard(stored.partition(), stored);
+    String damage = damageOf(stored);
+    for (int i = 0; i < stored.positions().size(); i++) {
+      int partition = stored.positions().partitionAt(i);
+      states.put(partition, shard.add(partition, stored.positions().at(i), damage));
+    }
+    catalog.adopt(shard, stored);
+    if (isOpen) {
+      considerMerging(shard);
+    }
+  }
+
+  private void considerMerging(Shard shard) {
+    merger.consider(shard);
+    garbageEstimator.consider(shard);
+  }
+
+  /** Shared ones take the workers in turn, since they are too few for a hash to spread them. */
+  private Shard newShard(int partition, StoredRuns stored) {
+    RunWorker worker =
+        stored.isShared()
+            ? Collections.min(workers, Comparator.comparingInt(each -> each.sharedShards))
+            : workerOf(partition);
+    Shard shard = new Shard(this, worker, partition, stored);
+    shards.add(shard);
+    worker.sharedShards += shard.isShared ? 1 : 0;
+    return shard;
   }
 
   public boolean has(int partition) {
@@ -122,7 +156,8 @@ public final class RunEngine implements Engine {
   }
 
   private static @Nullable String damageOf(StoredRuns stored) {
-    return stored.runs().stream()
+    return stored.runs().pieces().stream()
+        .map(Piece::run)
         .filter(run -> run.end() > run.file.length)
         .map(run -> run.file.name + " is missing or cut short")
         .findFirst()
@@ -133,13 +168,33 @@ public final class RunEngine implements Engine {
   public RunState attach(int partition, Position position) {
     return states.computeIfAbsent(
         partition,
-        unused -> new RunState(this, new StoredRuns(partition, position, List.of()), null));
+        unused ->
+            newShard(partition, new StoredRuns(partition, position, RunList.EMPTY))
+                .add(partition, position, null));
+  }
+
+  /**
+   * The same for a partition of a stream. A new state joins that shard if it can, or begins one.
+   */
+  public RunState attachBeside(int partition, @Nullable Shard neighbours) {
+    RunState state = states.get(partition);
+    if (state == null) {
+      boolean joins = neighbours != null && neighbours.isSound();
+      Shard shard =
+          joins
+              ? Objects.requireNonNull(neighbours)
+              : newShard(partition, StoredRuns.NOTHING_SHARED);
+      state = shard.add(partition, Position.EMPTY, null);
+      states.put(partition, state);
+    }
+    return state;
   }
 
   @Override
   public void tellKnownDamage(int partition) {
     RunState state = states.get(partition);
-    String damage = state == null ? null : damageOf(state.stored());
+    String damage =
+        state == null || !state.shard.isUnreadable() ? null : damageOf(state.shard.stored());
     if (state != null && damage != null) {
       state.onDamaged(damage);
     }
@@ -151,6 +206,7 @@ public final class RunEngine implements Engine {
         this,
         partition,
         position,
+        false,
         (from, stored, done) -> {
           catalog.list(from, stored, () -> {});
           from.endOnceListed(() -> install(from, stored, built), done);
@@ -159,32 +215,51 @@ public final class RunEngine implements Engine {
 
   /** Hands over an imported state, whose taker closes the old one, and then erases that. */
   private void install(RunImport from, StoredRuns stored, Consumer<LiveState> built) {
-    RunState imported = new RunState(this, stored, null);
-    catalog.transfer(from, imported);
+    Shard shard = newShard(stored.partition(), stored);
+    RunState imported = shard.add(stored.partition(), stored.position(), null);
+    catalog.transfer(from, shard);
     RunState old = states.put(stored.partition(), imported);
     built.accept(imported);
-    erase(old, stored.position());
+    eraseAll(old == null ? List.of() : List.of(old), any -> stored.position());
+    considerMerging(shard);
   }
 
   @Override
   public void erase(int partition) {
-    erase(partition, Position.EMPTY);
+    erase(List.of(partition), any -> Position.EMPTY);
   }
 
-  /** The same where a state at that position is about to take its place. */
-  public void erase(int partition, Position replacement) {
-    erase(states.remove(partition), replacement);
+  /** The same for many, where states at those positions are about to take their places. */
+  public void erase(List<Integer> partitions, IntFunction<Position> replacements) {
+    eraseAll(
+        partitions.stream().map(states::remove).filter(Objects::nonNull).toList(), replacements);
   }
 
-  /** A damaged state may have been given up for want of a better one, with most rows intact. */
-  private void erase(@Nullable RunState state, Position replacement) {
-    if (state != null) {
-      boolean isDamaged = state.isUnreadable || state.stop() != null;
-      if (isDamaged && replacement.index() < state.stored().position().index()) {
-        catalog.setAside(state.stored());
+  private void eraseAll(List<RunState> gone, IntFunction<Position> replacements) {
+    Map<Shard, List<RunState>> byShard = new LinkedHashMap<>();
+    gone.forEach(
+        state -> byShard.computeIfAbsent(state.shard, none -> new ArrayList<>()).add(state));
+    byShard.forEach((shard, members) -> erase(shard, members, replacements));
+  }
+
+  private void erase(Shard shard, List<RunState> gone, IntFunction<Position> replacements) {
+    Set<Integer> numbers = new HashSet<>();
+    Set<Integer> kept = new HashSet<>();
+    for (RunState state : gone) {
+      numbers.add(state.partition);
+      // A damaged state may have been given up for want of a better one, with most rows intact.
+      if (state.isDamaged()
+          && replacements.apply(state.partition).index() < state.storedPosition().index()) {
+        kept.add(state.partition);
       }
       state.close();
-      catalog.unlist(state);
+    }
+    if (!kept.isEmpty()) {
+      catalog.setAside(shard.stored().without(partition -> !kept.contains(partition)));
+    }
+    if (shard.erase(numbers::contains)) {
+      shards.remove(shard);
+      shard.worker.sharedShards -= shard.isShared ? 1 : 0;
     }
   }
 
@@ -195,6 +270,7 @@ public final class RunEngine implements Engine {
 
   @Override
   public void giveBackSpace() {
+    catalog.arrived.dropUnused();
     spaceReclaimer.hurry();
   }
 
@@ -206,11 +282,28 @@ public final class RunEngine implements Engine {
   @Override
   public long storedBytes(int partition) {
     RunState state = states.get(partition);
-    return state == null ? 0 : state.stored().bytes();
+    return state == null ? 0 : state.storedBytes();
   }
 
-  public List<RunState> states() {
-    return List.copyOf(states.values());
+  public List<Shard> shards() {
+    return List.copyOf(shards);
+  }
+
+  /** What one step of a merge writes. */
+  public long pieceBytes() {
+    if (!catalog.hasPieces()) {
+      return Long.MAX_VALUE;
+    }
+    return MergeRule.pieceBytes(catalog.storeBytes(), hasTinyPieces);
+  }
+
+  /**
+   * A store that fits in the caches has no cold blocks, and merges that are behind have no time.
+   */
+  public boolean compresses() {
+    return catalog.hasPieces()
+        && catalog.storeBytes() / workers.size() > host.settings().cacheBytes()
+        && !hasManyRuns();
   }
 
   RunWorker workerOf(int partition) {
@@ -240,7 +333,7 @@ public final class RunEngine implements Engine {
     return TimeUnit.MILLISECONDS.toHours(host.env().wallMillis());
   }
 
-  /** A partition's {@link MergeRule#surplus} has changed. */
+  /** A shard's {@link MergeRule#surplus} has changed. */
   void onSurplus(int before, int now) {
     boolean hadTooMany = hasTooManyRuns();
     withManyRuns += Boolean.compare(now >= MergeRule.MANY_RUNS, before >= MergeRule.MANY_RUNS);

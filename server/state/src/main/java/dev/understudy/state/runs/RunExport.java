@@ -8,10 +8,17 @@ import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.rows.RowSource;
 import dev.understudy.state.runs.block.GroupKeys;
 import dev.understudy.state.runs.block.Item;
-import dev.understudy.state.runs.file.Run;
+import dev.understudy.state.runs.block.KeyBound;
+import dev.understudy.state.runs.block.KeyRange;
+import dev.understudy.state.runs.block.SharedKeys;
+import dev.understudy.state.runs.block.StreamReader;
+import dev.understudy.state.runs.file.RunList;
+import dev.understudy.state.runs.file.Tier;
 import dev.understudy.state.runs.memtable.FrozenMemtable;
 import dev.understudy.state.runs.memtable.Memtable;
 import dev.understudy.state.runs.repair.Holes;
+import dev.understudy.state.runs.shipping.FileExport;
+import dev.understudy.state.runs.shipping.FrozenPartition;
 import dev.understudy.state.snapshot.SnapshotId;
 import dev.understudy.state.snapshot.SnapshotWriter;
 import java.util.ArrayDeque;
@@ -22,7 +29,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Hands a partition's layers to a copy. It writes nothing, so it works on a full disk too. */
-final class RunExport implements Snapshots.Export {
+final class RunExport implements Snapshots.Export, FrozenPartition.Holder {
   /** A trip to the bulk worker takes a turn of the loop, so several blocks share one. */
   private static final int BYTES_A_TRIP = 800 << 10;
 
@@ -30,7 +37,10 @@ final class RunExport implements Snapshots.Export {
   private final RunState state;
   private final BlockingReads reads;
   private final List<Memtable> tables = new ArrayList<>();
-  private final List<Run> runs;
+  private final RunList runs;
+  private final FrozenPartition whole;
+  private final byte[] prefix;
+  private final long storedBytes;
   private final SnapshotWriter snapshot;
   private final Encoder block = new Encoder(256);
   private final ArrayDeque<byte[]> ready = new ArrayDeque<>();
@@ -55,7 +65,7 @@ final class RunExport implements Snapshots.Export {
 
     void reportDamage(RunState state) {
       if (failure != null) {
-        state.health.onFailed("a copy", failure);
+        state.onFailedRead("a copy", failure);
       }
     }
   }
@@ -66,11 +76,15 @@ final class RunExport implements Snapshots.Export {
       Layers layers,
       @Nullable Holes part,
       Consumer<Snapshots.@Nullable Export> then) {
+    long storedBytes = layers.state.storedBytes();
     worker.queue.add(
         layers.track,
         () ->
             Outcome.<RunExport>of(
-                () -> layers.state.isClosed() ? null : new RunExport(engine, worker, layers, part)),
+                () ->
+                    layers.state.isClosed()
+                        ? null
+                        : new RunExport(engine, worker, layers, storedBytes, part)),
         outcome -> {
           if (outcome.value != null) {
             engine.catalog.hold(outcome.value.runs);
@@ -81,9 +95,12 @@ final class RunExport implements Snapshots.Export {
   }
 
   /** Runs on the worker. */
-  private RunExport(RunEngine engine, RunWorker worker, Layers layers, @Nullable Holes part) {
+  private RunExport(
+      RunEngine engine, RunWorker worker, Layers layers, long storedBytes, @Nullable Holes part) {
     this.engine = engine;
-    this.part = part;
+    this.storedBytes = storedBytes;
+    prefix = layers.prefix;
+    this.part = part == null ? null : part.under(prefix);
     state = layers.state;
     reads = worker.readers.reads;
     layers.requireSound();
@@ -94,17 +111,28 @@ final class RunExport implements Snapshots.Export {
       tables.add(frozen.table());
       estimatedBytes += frozen.table().bytes();
     }
-    runs = List.of(layers.runs);
+    runs = layers.runs;
+    whole = new FrozenPartition(state, machine.position(), List.of(layers.frozen), layers.stored);
     byte[] ids = machine.encodeIds();
-    estimatedBytes += ids.length + runs.stream().mapToLong(run -> run.treeBytes).sum();
+    estimatedBytes += ids.length + storedBytes;
     SnapshotId identity = engine.host.identity(state.partition, machine.position());
     snapshot = new SnapshotWriter(identity, ids, this::giveRows);
   }
 
   private GroupWalk newWalk() {
     Holes holes = part;
-    return new GroupWalk(tables, runs, reads)
-        .only(holes == null ? null : (run, group, item) -> holes.touch(group, item));
+    TierWalk.Choice choice = holes == null ? null : (run, group, item) -> holes.touch(group, item);
+    // The group of the ids is left out.
+    KeyRange range =
+        prefix.length == 0
+            ? KeyRange.ALL
+            : new KeyRange(KeyBound.after(prefix), SharedKeys.startOf(state.partition + 1));
+    List<TierWalk> tiers = new ArrayList<>();
+    for (Tier tier : runs.tiers) {
+      long likelyBytes = (long) ((double) tier.bytes * storedBytes / Math.max(1, runs.bytes));
+      tiers.add(new TierWalk(tier, range, new StreamReader(reads, likelyBytes), choice));
+    }
+    return new GroupWalk(tables, prefix, tiers);
   }
 
   private boolean giveRows(RowSource.Taker taker) {
@@ -116,7 +144,7 @@ final class RunExport implements Snapshots.Export {
         Item item = items.item();
         if (item.kind == Item.ROW && (part == null || part.touch(from.group, item))) {
           if (!named) {
-            taker.group(GroupKeys.nameOf(from.group.key()));
+            taker.group(GroupKeys.nameOf(SharedKeys.inside(prefix, from.group).key()));
             named = true;
           }
           int valueLength = item.end - item.bodyAt;
@@ -143,6 +171,16 @@ final class RunExport implements Snapshots.Export {
   @Override
   public long estimatedBytes() {
     return estimatedBytes;
+  }
+
+  @Override
+  public FrozenPartition frozen() {
+    return whole;
+  }
+
+  public Snapshots.@Nullable Export asFiles(byte[] atHand) {
+    byte[] identity = new RunImport.OfPartition(state.partition, whole.position()).identity();
+    return part == null ? FileExport.of(this, List.of(whole), identity, false, atHand) : null;
   }
 
   @Override

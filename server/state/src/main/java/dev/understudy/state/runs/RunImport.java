@@ -11,6 +11,7 @@ import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.runs.file.RunOutput;
 import dev.understudy.state.runs.file.StoredRuns;
+import dev.understudy.state.runs.shipping.FileImport;
 import dev.understudy.state.snapshot.SnapshotReader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a copy as one run for each partition, in a file that is not listed until it is whole. */
+/** Writes a copy to files that are not listed until it is whole. Rows become one run. */
 public final class RunImport implements Snapshots.Import {
   /** Each trip to the bulk worker and the disk takes two turns of the loop, so blocks share one. */
   private static final int WAITING_BYTES = 1 << 20;
@@ -37,6 +38,10 @@ public final class RunImport implements Snapshots.Import {
   private @Nullable Runnable afterWork;
 
   private boolean ended;
+  private boolean hasBegun;
+
+  /** Null unless the copy is one of runs. */
+  private @Nullable FileImport files;
 
   // These belong to the bulk worker.
   private final ImportedRuns runs;
@@ -45,6 +50,36 @@ public final class RunImport implements Snapshots.Import {
   /** Takes apart the blocks of a copy, on the bulk worker. */
   public interface Blocks {
     void read(byte[] block, ImportedRuns into);
+
+    /** What a copy of runs must say of itself. This and the next are asked on the loop. */
+    byte[] identity();
+
+    /** Whether a shard that such a copy has brought is of the expected partitions. */
+    boolean expects(StoredRuns shard);
+  }
+
+  /** Those of one partition's snapshot. */
+  record OfPartition(int partition, Position position) implements Blocks {
+    @Override
+    public void read(byte[] block, ImportedRuns into) {
+      into.add(partition, position, block, 0, block.length);
+    }
+
+    @Override
+    public byte[] identity() {
+      return new Encoder(16)
+          .putVar(partition)
+          .putVar(position.index())
+          .putVar(position.term())
+          .toBytes();
+    }
+
+    @Override
+    public boolean expects(StoredRuns shard) {
+      return !shard.isShared()
+          && shard.positions().size() == 1
+          && shard.positions().positionOf(partition).equals(position);
+    }
   }
 
   /** Takes the runs once they are synced. Unless it lists or holds them, the file goes. */
@@ -52,23 +87,34 @@ public final class RunImport implements Snapshots.Import {
     void onWritten(RunImport from, T made, Completion done);
   }
 
+  /** The partitions make one shard. */
   public RunImport(RunEngine engine, Blocks blocks, Ending<List<StoredRuns>> ending) {
+    this(engine, blocks, true, ending);
+  }
+
+  private RunImport(
+      RunEngine engine, Blocks blocks, boolean isShared, Ending<List<StoredRuns>> ending) {
     this.engine = engine;
     this.blocks = blocks;
     this.ending = ending;
     env = engine.host.env();
     output = new RunOutput(env, engine.catalog, Lane.BULK, new Encoder(0));
-    runs = new ImportedRuns(engine.host, output.builder, engine.hour());
+    runs = new ImportedRuns(engine.host, output.builder, isShared);
   }
 
   /** The blocks are those of one snapshot. */
   public static RunImport ofPartition(
-      RunEngine engine, int partition, Position position, Ending<StoredRuns> ending) {
+      RunEngine engine,
+      int partition,
+      Position position,
+      boolean isShared,
+      Ending<StoredRuns> ending) {
     return new RunImport(
         engine,
-        (block, into) -> into.add(partition, position, block, 0, block.length),
+        new OfPartition(partition, position),
+        isShared,
         (from, made, done) -> {
-          if (made.isEmpty()) {
+          if (made.size() != 1) {
             done.onComplete(new IOException("the snapshot ends early"));
           } else {
             ending.onWritten(from, made.get(0), done);
@@ -76,9 +122,25 @@ public final class RunImport implements Snapshots.Import {
         });
   }
 
+  public byte @Nullable [] piecesAtHand() {
+    return engine.catalog.hasPieces() ? engine.catalog.arrived.names() : null;
+  }
+
+  public boolean keepsItself(byte[] block) {
+    return files != null || (!hasBegun && FileImport.takes(block) && engine.catalog.hasPieces());
+  }
+
+  public long reusedBytes() {
+    return files == null ? 0 : files.reusedBytes();
+  }
+
   @Override
   public void add(byte[] block, Completion done) {
-    if (failed != null) {
+    files = files == null && keepsItself(block) ? new FileImport(engine, blocks.identity()) : files;
+    hasBegun = true;
+    if (files != null) {
+      files.add(block, unlessEnded(done));
+    } else if (failed != null) {
       done.onComplete(failed);
     } else if (waitingBytes >= WAITING_BYTES) {
       afterWork = () -> add(block, done);
@@ -125,7 +187,10 @@ public final class RunImport implements Snapshots.Import {
 
   @Override
   public void finish(Completion done) {
-    if (failed != null) {
+    if (files != null) {
+      files.finish(shards -> onShipped(shards, unlessEnded(done)), unlessEnded(done));
+      return;
+    } else if (failed != null) {
       done.onComplete(failed);
       return;
     } else if (working) {
@@ -140,12 +205,31 @@ public final class RunImport implements Snapshots.Import {
         done);
   }
 
+  private void onShipped(List<StoredRuns> shards, Completion done) {
+    if (ended) {
+      return;
+    }
+    if (shards.stream().allMatch(blocks::expects)) {
+      env.reached("copy: runs are shipped as they are");
+      ending.onWritten(this, shards, done);
+    } else {
+      done.onComplete(new IOException("it has brought other partitions"));
+    }
+  }
+
+  private void closeFiles() {
+    output.close();
+    if (files != null) {
+      files.close();
+    }
+  }
+
   /** Installs what the ending has listed, once that is durable. */
   public void endOnceListed(Runnable install, Completion done) {
     Runnable end =
         () -> {
           ended = true;
-          output.close();
+          closeFiles();
           install.run();
           done.onComplete(null);
         };
@@ -157,7 +241,7 @@ public final class RunImport implements Snapshots.Import {
     if (!ended) {
       ended = true;
       engine.catalog.unlist(this);
-      output.close();
+      closeFiles();
     }
   }
 

@@ -2,6 +2,7 @@ package dev.understudy.state.runs;
 
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
+import dev.understudy.state.DiskStore;
 import dev.understudy.state.Donors;
 import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.PartitionState.Completed;
@@ -13,34 +14,31 @@ import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.engine.StateEvents;
 import dev.understudy.state.ids.RequestIds;
 import dev.understudy.state.machine.Position;
-import dev.understudy.state.runs.block.BlockCache;
-import dev.understudy.state.runs.compaction.MergeRule;
+import dev.understudy.state.runs.block.SharedKeys;
 import dev.understudy.state.runs.file.Run;
-import dev.understudy.state.runs.file.StoredRuns;
-import dev.understudy.state.runs.memtable.FrozenMemtable;
+import dev.understudy.state.runs.file.RunList;
 import dev.understudy.state.runs.repair.BadRead;
 import dev.understudy.state.runs.repair.Holes;
 import dev.understudy.state.runs.repair.ReadRetryPause;
 import dev.understudy.state.runs.repair.RunHealth;
-import dev.understudy.state.runs.repair.RunRepair;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The loop's side of one partition's state in the disk store. All calls go to its worker. */
 public final class RunState implements LiveState {
-  /** A larger run is too old for most of its rows to be read soon. */
-  private static final int CACHED_RUN_SHARE = 64;
 
   private static final String RESUMING =
       ". It has the request ids. `resume` keeps every row and gives those up: a retry of an earlier write is told that its outcome is unknown, or runs again if its id is dated in the future, and a partition that a restore or a switchover has closed is opened";
 
   public final int partition;
 
+  public final Shard shard;
+
   /** Whether damage has left nothing of use. */
-  public boolean isUnreadable;
+  private boolean isUnreadable;
 
   /**
    * What its work waits for in a {@link ReadRetryPause}, so that more would only fill the queue.
@@ -49,35 +47,45 @@ public final class RunState implements LiveState {
 
   public final RunHealth health;
 
+  final Layers layers;
   private final RunEngine engine;
   private final RunWorker worker;
-  private final Layers layers;
+
   private final StoreCalls calls;
   private final Runnable onReady = this::onReady;
   private StateEvents events;
   private boolean takesCalls;
-  private boolean isBeingMended;
+  private @Nullable Donors donors;
+  private @Nullable Stop toldFlaw;
   private long appliedIndex;
   private Position durable;
-  private StoredRuns stored;
-  private int surplus;
+  private Position stored;
+  private long storedBytes;
+
+  /** Whether it has been flushed since its events were last told of a list. */
+  private boolean hasAdvanced;
+
+  /** Every flush writes all request ids, however few its rows. */
+  private int idsBytes;
 
   /** It must be durable. A state that is known to be damaged says so at its first use. */
-  RunState(RunEngine engine, StoredRuns stored, @Nullable String damage) {
+  RunState(
+      RunEngine engine, Shard shard, int partition, Position position, @Nullable String damage) {
     this.engine = engine;
-    this.stored = stored;
+    this.shard = shard;
+    this.partition = partition;
     events = engine.host.events();
-    partition = stored.partition();
-    worker = engine.workerOf(partition);
-    health = new RunHealth(engine, this);
-    layers = new Layers(this, worker, stored, damage);
+    worker = shard.worker;
+    health = shard.health;
+    layers = new Layers(this, position, damage);
     calls = new StoreCalls(worker.callHost, partition, layers.track, layers);
-    appliedIndex = stored.position().index();
-    durable = stored.position();
+    appliedIndex = position.index();
+    durable = position;
+    stored = position;
+    storedBytes = position.index() == 0 ? 0 : shard.bytesOfEach();
     isUnreadable = damage != null;
-    // These are for the worker, which lets go of them when it has others.
-    engine.catalog.hold(stored.runs());
-    countSurplus();
+    Run withIds = shard.isShared ? null : shard.runs().withIds();
+    idsBytes = withIds == null ? 0 : withIds.idsLength;
   }
 
   /** It is part of a stream's state, which hears from it in the node's place. */
@@ -85,32 +93,8 @@ public final class RunState implements LiveState {
     events = stream;
   }
 
-  /** No write may wait for merges that damage rules out. */
-  private void countSurplus() {
-    Stop stop = health.stop();
-    List<Run> runs = isClosed() ? List.of() : stored.runs();
-    if (stop != null && stop.lasts()) {
-      runs = runs.stream().takeWhile(run -> !run.isFlawed).toList();
-    }
-    int before = surplus;
-    surplus = MergeRule.surplus(runs);
-    engine.onSurplus(before, surplus);
-  }
-
-  public int surplus() {
-    return surplus;
-  }
-
-  public boolean uses(Run run) {
-    return !isClosed() && stored.runs().contains(run);
-  }
-
-  public boolean needs(BadRead place) {
-    return uses(place.run) && (!place.isOfIds() || place.run == stored.runs().get(0));
-  }
-
   void onPaused(BadRead failure) {
-    health.onFailed("a call", failure);
+    onFailedRead("a call", failure);
     awaited = failure.run.isFlawed && !layers.goesWithout(failure) ? failure : null;
     if (awaited != null) {
       events.onPaused(partition);
@@ -134,16 +118,31 @@ public final class RunState implements LiveState {
     }
   }
 
-  public void onHealthChanged() {
-    countSurplus();
-    engine.merger.consider(this);
-    events.onHealth(partition, health.stop());
+  /** Takes who read, as in "a call". */
+  void onFailedRead(String reader, DiskStore.Failure failure) {
+    if (shard.isShared && failure instanceof BadRead read) {
+      read.groups = SharedKeys.rangeOf(partition);
+    }
+    health.onFailed(reader, failure);
+  }
+
+  /** What its own rows suffer from. */
+  public @Nullable Stop flaw() {
+    return health.stopOf(partition);
+  }
+
+  void tellHealth() {
+    Stop flaw = flaw();
+    if (!isClosed() && !Objects.equals(flaw, toldFlaw)) {
+      toldFlaw = flaw;
+      events.onHealth(partition, flaw);
+    }
   }
 
   @Override
   public @Nullable Stop stop() {
     if (awaited == null || !health.isHopeless(awaited)) {
-      return health.stop();
+      return flaw();
     }
     return Stop.unreadable(awaited.getMessage() + (mayGiveUpIds() ? RESUMING : ""));
   }
@@ -172,47 +171,34 @@ public final class RunState implements LiveState {
     health.awaitPeer();
   }
 
-  public StoredRuns stored() {
+  /** How far the store's next list has it. */
+  public Position storedPosition() {
     return stored;
   }
 
-  /** The cache that a new run of this size should be in from the start, if any. */
-  public @Nullable BlockCache cacheFor(long bytes) {
-    BlockCache cache = worker.readers.cache;
-    return takesCalls && bytes < cache.capacity / CACHED_RUN_SHARE ? cache : null;
+  /** In a shard of many it is an estimate. */
+  public long storedBytes() {
+    return storedBytes;
   }
 
-  public void onFlushed(List<FrozenMemtable> frozen, Run made) {
-    List<Run> runs = new ArrayList<>(stored.runs());
-    runs.add(0, made);
-    made.throughIndex = frozen.get(0).position().index();
-    engine.spaceReclaimer.onWritten(made.bytes());
-    become(frozen.get(0).position(), runs, frozen.size());
-    engine.merger.consider(this);
-    engine.garbageEstimator.consider(this);
+  /** Returns what is to run once that is durable. */
+  Runnable onFlushed(Position position, int flushedIdsBytes) {
+    stored = position;
+    idsBytes = flushedIdsBytes;
+    hasAdvanced = true;
+    return () -> onDurable(position);
   }
 
-  public void onMerged(List<Run> merged, Run made) {
-    List<Run> runs = new ArrayList<>(stored.runs());
-    runs.set(runs.indexOf(merged.get(0)), made);
-    runs.removeAll(merged);
-    made.throughIndex = merged.get(0).throughIndex;
-    engine.spaceReclaimer.onWritten(made.bytes());
-    become(stored.position(), runs, 0);
+  void onListed(long bytesOfEach) {
+    long addedBytes = stored.index() == 0 ? 0 : bytesOfEach - storedBytes;
+    storedBytes += addedBytes;
+    if (addedBytes != 0 || hasAdvanced) {
+      events.onListed(addedBytes, hasAdvanced);
+    }
+    hasAdvanced = false;
   }
 
-  private void become(Position position, List<Run> runs, int flushed) {
-    List<Run> old = stored.runs();
-    StoredRuns next = new StoredRuns(partition, position, List.copyOf(runs));
-    stored = next;
-    countSurplus();
-    engine.catalog.list(this, next, flushed == 0 ? () -> {} : () -> onDurable(position));
-    events.onListed(next.bytes() - Run.bytesOf(old), flushed > 0);
-    engine.catalog.hold(next.runs());
-    afterWorker(() -> layers.use(next.runs(), flushed), () -> engine.catalog.release(old));
-  }
-
-  private void afterWorker(Runnable work, Runnable then) {
+  void afterWorker(Runnable work, Runnable then) {
     worker.queue.add(
         layers.track,
         () -> {
@@ -303,7 +289,7 @@ public final class RunState implements LiveState {
 
   @Override
   public void export(Consumer<Snapshots.@Nullable Export> then) {
-    if (health.stop() == null) {
+    if (flaw() == null) {
       RunExport.open(engine, worker, layers, null, then);
     } else {
       then.accept(null);
@@ -320,32 +306,30 @@ public final class RunState implements LiveState {
   }
 
   @Override
-  public void mend(Donors donors, Function<Snapshots, Copies> fetcher) {
-    if (!isBeingMended && !runsToMend().isEmpty()) {
-      isBeingMended = true;
-      new RunRepair(engine, this, runsToMend(), donors, fetcher).start();
-    }
+  public void mend(Donors others, Function<Snapshots, Copies> fetcher) {
+    donors = others;
+    shard.mend(fetcher);
   }
 
-  /** The newest that its parity cannot mend, and those under it. */
-  public List<Run> runsToMend() {
-    return isClosed()
-        ? List.of()
-        : stored.runs().stream().dropWhile(run -> !run.isFlawed || !run.isBeyondMending).toList();
-  }
-
-  public void onMendingEnded() {
-    isBeingMended = false;
+  /** Null unless it has been asked to mend itself. */
+  public @Nullable Donors donors() {
+    return isClosed() ? null : donors;
   }
 
   @Override
   public void close() {
     if (!isClosed()) {
       calls.close();
-      List<Run> last = stored.runs();
-      countSurplus();
+      shard.onOpenMembers(-1);
+      RunList last = shard.runs();
+      engine.catalog.hold(last);
       afterWorker(layers::close, () -> engine.catalog.release(last));
     }
+  }
+
+  /** Whether damage may have been why it was given up. */
+  boolean isDamaged() {
+    return isUnreadable || stop() != null;
   }
 
   /** Any thread may ask. */
@@ -356,13 +340,8 @@ public final class RunState implements LiveState {
   private void onDurable(Position position) {
     if (!isClosed()) {
       durable = position;
-      events.onDurable(partition, position, idsLength());
+      events.onDurable(partition, position, idsBytes);
     }
-  }
-
-  /** Every run has all request ids, however few its rows. */
-  private int idsLength() {
-    return stored.runs().isEmpty() ? 0 : stored.runs().get(0).idsLength;
   }
 
   private void onReady() {

@@ -15,7 +15,6 @@ import dev.understudy.state.work.Backpressure;
 import dev.understudy.state.work.WorkQueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -57,7 +56,7 @@ public final class RunWorker implements WorkQueue.Batches {
 
   // These belong to the worker.
   private final PagePool pages;
-  private final LinkedHashSet<Layers> changed = new LinkedHashSet<>();
+  private final ChangedLayers changed = new ChangedLayers();
   private List<FrozenMemtable> newlyFrozen = new ArrayList<>();
   private final Prefetch prefetch = new Prefetch(new MemtablePrefetch(this));
   private final LookAhead guesses = new LookAhead();
@@ -68,6 +67,7 @@ public final class RunWorker implements WorkQueue.Batches {
   private long nowNanos;
 
   // These belong to the loop.
+  int sharedShards;
   private long fullSinceNanos;
   private boolean agingIsDue;
 
@@ -86,8 +86,7 @@ public final class RunWorker implements WorkQueue.Batches {
   }
 
   Memtable begin(Layers layers) {
-    layers.changedNanos = nowNanos;
-    changed.add(layers);
+    changed.add(layers, nowNanos);
     return new Memtable(pages);
   }
 
@@ -178,17 +177,9 @@ public final class RunWorker implements WorkQueue.Batches {
   }
 
   private void freezeOldest(long wantedBytes, long changedByNanos) {
-    List<Layers> chosen = new ArrayList<>();
-    long bytes = 0;
-    for (Layers layers : changed) {
-      if (bytes >= wantedBytes || layers.changedNanos > changedByNanos) {
-        break;
-      } else if (!layers.track.isAside() && isWorthFreezing(layers)) {
-        chosen.add(layers);
-        bytes += layers.chargedBytes;
-      }
-    }
-    chosen.forEach(this::freeze);
+    changed
+        .oldest(wantedBytes, changedByNanos, each -> !each.track.isAside() && isWorthFreezing(each))
+        .forEach(this::freeze);
   }
 
   private void onBatch(List<FrozenMemtable> frozen, boolean full, boolean hasChanges) {
@@ -210,9 +201,11 @@ public final class RunWorker implements WorkQueue.Batches {
   void freezeDeletions() {
     queue.add(
         () ->
-            changed.stream()
-                .filter(layers -> !layers.track.isAside() && layers.hasDeleted())
-                .toList()
+            changed
+                .oldest(
+                    Long.MAX_VALUE,
+                    Long.MAX_VALUE,
+                    each -> !each.track.isAside() && each.hasDeleted())
                 .forEach(this::freeze));
   }
 

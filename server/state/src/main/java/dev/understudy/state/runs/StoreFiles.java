@@ -3,9 +3,11 @@ package dev.understudy.state.runs;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.state.engine.Owner;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.runs.block.SharedKeys;
 import dev.understudy.state.runs.file.Run;
 import dev.understudy.state.runs.file.RunBuilder;
 import dev.understudy.state.runs.file.RunFile;
+import dev.understudy.state.runs.file.RunList;
 import dev.understudy.state.runs.file.StoreManifest;
 import dev.understudy.state.runs.file.StoredRuns;
 import java.io.IOException;
@@ -27,7 +29,7 @@ public final class StoreFiles {
   private final List<StoredRuns> states = new ArrayList<>();
   private RunFile file = new RunFile(1);
   private RunBuilder builder = new RunBuilder(file, buffer);
-  private OrderedRows rows = new OrderedRows(builder);
+  private OrderedRows rows = new OrderedRows(builder, SharedKeys.NO_PREFIX);
 
   /** Takes each file's bytes in order, and one file after another. */
   public interface Output {
@@ -59,19 +61,19 @@ public final class StoreFiles {
   public void endState(int partition, Position position, byte[] ids) throws IOException {
     Run run = rows.end(ids, nowHour);
     run.throughIndex = position.index();
-    states.add(new StoredRuns(partition, position, List.of(run)));
+    states.add(new StoredRuns(partition, position, RunList.of(run)));
     write();
     if (builder.outputOffset() >= FILE_BYTES) {
       file = new RunFile(file.number + 1);
       builder = new RunBuilder(file, buffer);
     }
-    rows = new OrderedRows(builder);
+    rows = new OrderedRows(builder, SharedKeys.NO_PREFIX);
   }
 
   /** Forgets those rows instead. */
   public void abandonState() {
     builder.abandonRun();
-    rows = new OrderedRows(builder);
+    rows = new OrderedRows(builder, SharedKeys.NO_PREFIX);
   }
 
   /** The contents of {@link #LIST}. */

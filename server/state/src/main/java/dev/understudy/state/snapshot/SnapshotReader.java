@@ -76,6 +76,11 @@ public final class SnapshotReader {
     return ids.toBytes();
   }
 
+  /** They are whole once the first rows have come. */
+  public byte[] idsSoFar() {
+    return ids.toBytes();
+  }
+
   /** Lets it read a {@link HeapImage} too. */
   public void takeReleasedHeap() {
     takesHeap = true;

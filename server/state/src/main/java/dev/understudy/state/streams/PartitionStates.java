@@ -4,13 +4,13 @@ import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.Section;
 import dev.understudy.state.engine.StateEvents;
-import dev.understudy.state.machine.Position;
 import dev.understudy.state.runs.RunEngine;
 import dev.understudy.state.runs.RunState;
+import dev.understudy.state.runs.Shard;
+import dev.understudy.state.runs.file.Positions;
 import dev.understudy.state.runs.file.StoredRuns;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,6 +29,9 @@ public final class PartitionStates {
   private final @Nullable RunState[] states;
   private final long[] terms;
   private final BitSet changed = new BitSet();
+
+  /** The one that partitions join when they are first used. */
+  private @Nullable Shard shard;
 
   /**
    * Takes over those that the engine has.
@@ -58,11 +61,12 @@ public final class PartitionStates {
     int place = numbers.indexOf(partition);
     RunState state = states[place];
     if (state == null) {
-      state = engine.attach(partition, Position.EMPTY);
+      state = engine.attachBeside(partition, shard);
+      shard = state.shard.isShared ? state.shard : shard;
       state.reportTo(events);
       states[place] = state;
-      terms[place] = state.stored().position().term();
-      storedBytes += state.stored().bytes();
+      terms[place] = state.storedPosition().term();
+      storedBytes += state.storedBytes();
     }
     return state;
   }
@@ -119,16 +123,17 @@ public final class PartitionStates {
    * store's next list has all of that or none.
    */
   void replace(PartitionRanges replaced, List<StoredRuns> copies) {
-    Map<Integer, Position> positions = new HashMap<>();
-    copies.forEach(copy -> positions.put(copy.partition(), copy.position()));
-    for (RunState old : used().filter(each -> replaced.contains(each.partition)).toList()) {
-      engine.erase(old.partition, positions.getOrDefault(old.partition, Position.EMPTY));
-      int place = numbers.indexOf(old.partition);
-      storedBytes -= old.stored().bytes();
+    Positions positions =
+        copies.stream().map(StoredRuns::positions).reduce(Positions.NONE, Positions::with);
+    List<RunState> old = used().filter(each -> replaced.contains(each.partition)).toList();
+    for (RunState state : old) {
+      int place = numbers.indexOf(state.partition);
+      storedBytes -= state.storedBytes();
       states[place] = null;
       terms[place] = 0;
       changed.clear(place);
     }
+    engine.erase(old.stream().map(state -> state.partition).toList(), positions::positionOf);
     copies.forEach(engine::adopt);
   }
 }

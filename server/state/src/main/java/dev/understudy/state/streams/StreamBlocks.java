@@ -6,8 +6,11 @@ import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.runs.ImportedRuns;
 import dev.understudy.state.runs.RunImport;
+import dev.understudy.state.runs.file.Positions;
+import dev.understudy.state.runs.file.StoredRuns;
 import dev.understudy.state.runs.file.StoredStream;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * The blocks of a stream's copy. The first names the stream, and each other holds blocks of its
@@ -49,6 +52,21 @@ final class StreamBlocks implements RunImport.Blocks {
       int length = in.getCount();
       into.add(partition, position, block, in.skip(length), length);
     }
+  }
+
+  @Override
+  public byte[] identity() {
+    return head(expected);
+  }
+
+  @Override
+  public boolean expects(StoredRuns shard) {
+    Positions partitions = shard.positions();
+    return shard.isShared()
+        && !shard.isEmpty()
+        && IntStream.range(0, partitions.size())
+            .map(partitions::partitionAt)
+            .allMatch(expected.partitions()::contains);
   }
 
   private void requireHead() {

@@ -125,7 +125,7 @@ public final class StreamEngine implements Engine {
       Position through = source.through;
       if (parent == null) {
         RunState lone = runs.attach(source.number, Position.EMPTY);
-        Position stored = lone.stored().position();
+        Position stored = lone.storedPosition();
         terms.put(
             source.number,
             through == null

@@ -5,6 +5,8 @@ import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.runs.RunState;
 import dev.understudy.state.runs.file.StoredStream;
+import dev.understudy.state.runs.shipping.FileExport;
+import dev.understudy.state.runs.shipping.FrozenPartition;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -66,6 +68,12 @@ final class StreamExport implements Snapshots.Export {
   @Override
   public long estimatedBytes() {
     return estimatedBytes;
+  }
+
+  public Snapshots.@Nullable Export asFiles(byte[] atHand) {
+    List<FrozenPartition> frozen =
+        left.values().stream().map(part -> ((FrozenPartition.Holder) part).frozen()).toList();
+    return FileExport.of(this, frozen, StreamBlocks.head(stream), true, atHand);
   }
 
   @Override

@@ -29,7 +29,7 @@ class BlocksReadTest implements BlockSource {
   private int leaves;
 
   @Override
-  public Block read(Run run, long offset, int length) {
+  public Block read(Run run, long offset, int length, int plainLength) {
     Block block = run.checked(offset, builder.output().array(), (int) offset, length);
     Item first = new Item();
     first.readLow(block.bytes(), block.start());
@@ -50,7 +50,7 @@ class BlocksReadTest implements BlockSource {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void anAbsentGroupOrRowSeldomCostsOne(boolean inOneGroup) {
-    builder.filtersRows = true;
+    builder.style = new RunBuilder.Style(false, false, null);
     for (int even = 0; even < 2 * KEYS; even += 2) {
       builder.addRow(key(even), VALUE, 0, 20);
       if (!inOneGroup) {

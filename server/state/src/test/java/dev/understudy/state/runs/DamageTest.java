@@ -19,6 +19,7 @@ import dev.understudy.state.runs.block.GroupKeys;
 import dev.understudy.state.runs.block.KeyBound;
 import dev.understudy.state.runs.file.RunBuilder;
 import dev.understudy.state.runs.file.RunFile;
+import dev.understudy.state.runs.file.RunList;
 import dev.understudy.state.runs.file.StoreManifest;
 import dev.understudy.state.runs.file.StoredRuns;
 import java.time.Duration;
@@ -238,7 +239,9 @@ class DamageTest {
     builder.endGroup(KeyBound.before(GroupKeys.of(new byte[] {'g'})));
     StoredRuns stored =
         new StoredRuns(
-            EngineRig.PARTITION, new Position(1, 1), List.of(builder.endRun(new byte[0], 0, 0, 0)));
+            EngineRig.PARTITION,
+            new Position(1, 1),
+            RunList.of(builder.endRun(new byte[0], 0, 0, 0)));
     drive.write(file.name, builder.output().toBytes());
     drive.write(StoreFiles.LIST, new StoreManifest(Owner.UNKNOWN, 2, List.of(stored)).encode());
     rig.start();

@@ -6,8 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.Entry;
+import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.Changes;
 import dev.understudy.state.runs.block.CachedReader;
+import dev.understudy.state.runs.file.Run;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,8 +22,7 @@ import org.junit.jupiter.api.Test;
 class GroupRootsTest {
   private final EngineRig rig = new EngineRig(EngineRig.Kind.DISK);
   private final RunState state = (RunState) rig.state;
-  private final Layers layers =
-      new Layers(state, ((RunEngine) rig.engine).workerOf(state.partition), state.stored(), null);
+  private final Layers layers = new Layers(state, Position.EMPTY, null);
 
   private void storeRun(byte[] group, long row) {
     Changes changes = new Changes();
@@ -29,7 +30,8 @@ class GroupRootsTest {
     Entry entry = new Entry(1, state.appliedIndex() + 1, 0, 0, null);
     state.apply(entry.withEffect(changes.toEffect(new byte[0])), null);
     rig.checkpoint();
-    layers.use(state.stored().runs(), 0);
+    layers.nextStored = state.shard.stored();
+    layers.useNextRuns();
   }
 
   private List<Long> scan(byte[] group) {
@@ -68,7 +70,8 @@ class GroupRootsTest {
     assertEquals(1, layers.rows(group).get(Rows.key(1)).length);
 
     CachedReader reader = layers.worker.readers.take(true);
-    assertNotSame(layers.runs[0].root(reader).bytes(), layers.runs[0].root(reader).bytes());
+    Run run = layers.runs.pieces().get(0).run();
+    assertNotSame(run.root(reader).bytes(), run.root(reader).bytes());
   }
 
   @Test
@@ -80,6 +83,6 @@ class GroupRootsTest {
       rows.add(row);
       assertEquals(rows, scan(group));
     }
-    assertTrue(layers.runs.length < 50, "nothing was merged");
+    assertTrue(layers.runs.tiers.size() < 50, "nothing was merged");
   }
 }

@@ -24,6 +24,7 @@ import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.Changes;
 import java.nio.charset.StandardCharsets;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,13 @@ class SpaceTest implements Host.Events {
     world.runFor(ofMillis(1));
   }
 
+  /** It takes as much room when it is compressed. */
+  private static byte[] noise(int length) {
+    byte[] bytes = new byte[length];
+    new SplittableRandom(length).nextBytes(bytes);
+    return bytes;
+  }
+
   /** Returns what is stored once all has settled. */
   private long fill() {
     for (int row = 0; row < ROWS * PARTITIONS; row++) {
@@ -80,7 +88,7 @@ class SpaceTest implements Host.Events {
     }
     for (int row = 0; row < ROWS && !engine.isSaturated(); row++) {
       byte[] key = Rows.key(row);
-      change(row % PARTITIONS, changes -> changes.put(GROUP, key, new byte[20_000]));
+      change(row % PARTITIONS, changes -> changes.put(GROUP, key, noise(20_000)));
     }
     assertTrue(engine.isSaturated());
     world.runFor(ofSeconds(3));
@@ -90,7 +98,7 @@ class SpaceTest implements Host.Events {
   private void lineUpLargeMerges(int partitions, int readMillis) {
     for (int row = 0; row < 180 * partitions; row++) {
       byte[] key = Rows.key(row / partitions);
-      change(row % partitions, changes -> changes.put(GROUP, key, new byte[100_000]));
+      change(row % partitions, changes -> changes.put(GROUP, key, noise(100_000)));
     }
     world.runFor(ofSeconds(200));
     machine.slowBlockingReads(ofMillis(readMillis).toNanos());
@@ -107,11 +115,12 @@ class SpaceTest implements Host.Events {
     long mostRuns = 0;
     for (int flush = 0; flush < 400; flush++) {
       byte[] key = Rows.key(1000 + flush % 20);
-      change(0, changes -> changes.put(GROUP, key, new byte[1 << 20]));
+      change(0, changes -> changes.put(GROUP, key, noise(1 << 20)));
       world.runFor(ofMillis(500));
       mostRuns =
           Math.max(
-              mostRuns, busy.stored().runs().stream().filter(run -> run.bytes() > 4 << 20).count());
+              mostRuns,
+              busy.shard.runs().tiers.stream().filter(tier -> tier.bytes > 4 << 20).count());
     }
     assertTrue(mostRuns < 17, mostRuns + " runs");
   }
@@ -123,7 +132,7 @@ class SpaceTest implements Host.Events {
       change(0, changes -> changes.put(GROUP, GROUP, new byte[500]));
       engine.attach(0, Position.EMPTY).checkpoint();
       world.runFor(ofSeconds(1));
-      int runs = ((RunState) engine.attach(0, Position.EMPTY)).stored().runs().size();
+      int runs = ((RunState) engine.attach(0, Position.EMPTY)).shard.runs().tiers.size();
       assertTrue(runs < 16, runs + " runs");
     }
   }
@@ -165,7 +174,7 @@ class SpaceTest implements Host.Events {
           user % 2,
           changes -> {
             IntStream.range(0, 200).forEach(row -> changes.put(group, Rows.key(row), new byte[20]));
-            changes.put(group, Rows.key(100), new byte[100_000]);
+            changes.put(group, Rows.key(100), noise(100_000));
           });
     }
     world.runFor(ofSeconds(200));
@@ -201,7 +210,7 @@ class SpaceTest implements Host.Events {
   }
 
   private void putLargeRow(int row) {
-    change(row % 64, changes -> changes.put(GROUP, Rows.key(row), new byte[10_000]));
+    change(row % 64, changes -> changes.put(GROUP, Rows.key(row), noise(10_000)));
     world.runFor(ofMillis(20));
   }
 

@@ -8,7 +8,8 @@ public interface BlockSource {
   /**
    * A block that has passed its checksum, which the length includes.
    *
+   * @param plainLength what it has once it is decompressed, or 0 if it is stored plain
    * @throws DiskStore.Failure if it is damaged or cannot be read
    */
-  Block read(Run run, long offset, int length);
+  Block read(Run run, long offset, int length, int plainLength);
 }

@@ -5,6 +5,7 @@ import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.state.runs.GroupRoots;
 import dev.understudy.state.runs.file.Run;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,12 +67,13 @@ public final class CachedReader implements BlockSource {
   }
 
   @Override
-  public Block read(Run run, long offset, int length) {
-    boolean fits = length <= ROOM_BYTES - used;
-    byte[] into = fits ? room : new byte[length];
+  public Block read(Run run, long offset, int length, int plainLength) {
+    int roomBytes = Math.max(length, plainLength);
+    boolean fits = roomBytes <= ROOM_BYTES - used;
+    byte[] into = fits ? room : new byte[roomBytes];
     int at = fits ? used : 0;
-    used += fits ? length : 0;
-    int blockLength = length - Run.CHECKSUM_BYTES;
+    used += fits ? roomBytes : 0;
+    int blockLength = plainLength == 0 ? length - Run.CHECKSUM_BYTES : plainLength;
     if (pool.cache.get(run.file, offset, into, at, blockLength)) {
       return new Block(into, at, at + blockLength);
     }
@@ -80,6 +82,10 @@ public final class CachedReader implements BlockSource {
     }
     run.fill(pool.reads, offset, into, at, length);
     Block block = run.checked(offset, into, at, length);
+    if (plainLength > 0) {
+      byte[] stored = Arrays.copyOfRange(into, block.start(), block.end());
+      block = run.decompressed(new Block(stored, 0, stored.length), into, at, plainLength);
+    }
     pool.cache.put(run.file, offset, into, at, blockLength);
     return block;
   }

@@ -1,6 +1,7 @@
 package dev.understudy.state.runs.block;
 
 import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.state.compression.Zstandard;
 import java.util.Arrays;
 
 /**
@@ -8,7 +9,8 @@ import java.util.Arrays;
  *
  * <pre>
  * item    head:var key length:var body     head = key's length * 8 + starts after it * 4 + kind
- * a range's body    end:var key [offset:var length:var total:var filter]    end = length * 2 + after
+ * a range's body    end:var key [offset:var size total:var filter]    end = length * 2 + after
+ * size    length:var, or for a compressed block 0 method:var length:var plain-length:var
  * </pre>
  */
 public class Item {
@@ -31,10 +33,14 @@ public class Item {
   public int bodyAt;
   public int end;
 
-  // These four are of a child. The total includes all blocks under it.
+  // These are of a child. The total includes all blocks under it.
   public long childOffset;
   public int childLength;
   public long childTotal;
+
+  /** It is 0 unless the child is compressed. */
+  public int childPlainLength;
+
   int filterAt;
 
   private int next;
@@ -55,6 +61,14 @@ public class Item {
     if (kind == CHILD) {
       childOffset = number();
       childLength = (int) number();
+      childPlainLength = 0;
+      if (childLength == 0) {
+        if (number() != Zstandard.METHOD) {
+          throw new IllegalStateException("a block has an unknown method of compression");
+        }
+        childLength = (int) number();
+        childPlainLength = (int) number();
+      }
       childTotal = number();
       filterAt = next;
     }

@@ -43,10 +43,6 @@ public final class TreeCursor extends LayerCursor {
     settle();
   }
 
-  public Run run() {
-    return run;
-  }
-
   @Override
   public void advance() {
     index += step;
@@ -78,7 +74,7 @@ public final class TreeCursor extends LayerCursor {
   }
 
   private void enterChild(@Nullable KeyBound from) {
-    Block child = source.read(run, childOffset, childLength);
+    Block child = run.child(this, source);
     above = new Above(block, index, above);
     block = child;
     enter(from);

@@ -3,7 +3,8 @@ package dev.understudy.state.runs.compaction;
 import dev.understudy.env.Disk.Lane;
 import dev.understudy.env.Environment;
 import dev.understudy.state.runs.RunEngine;
-import dev.understudy.state.runs.RunState;
+import dev.understudy.state.runs.Shard;
+import dev.understudy.state.runs.file.RunBuilder;
 import dev.understudy.state.runs.memtable.FrozenMemtable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -25,8 +26,8 @@ public final class Flusher {
   private final Environment env;
   private final RewriteWriter rewriteWriter;
 
-  /** Newest first. All of a partition's become one run, so a slow disk does not multiply runs. */
-  private final Map<RunState, List<FrozenMemtable>> waiting = new LinkedHashMap<>();
+  /** Oldest first. All of a shard's become one run, so a slow disk does not multiply runs. */
+  private final Map<Shard, List<FrozenMemtable>> waiting = new LinkedHashMap<>();
 
   private boolean due;
 
@@ -41,7 +42,7 @@ public final class Flusher {
 
   public void add(List<FrozenMemtable> frozen) {
     for (FrozenMemtable each : frozen) {
-      waiting.computeIfAbsent(each.state(), none -> new ArrayList<>(1)).add(0, each);
+      waiting.computeIfAbsent(each.state().shard, none -> new ArrayList<>(1)).add(each);
       isAtEase = false;
     }
     startAfter(GATHERING_NANOS);
@@ -55,39 +56,42 @@ public final class Flusher {
   }
 
   private void start() {
-    waiting.keySet().removeIf(RunState::isClosed);
-    long hour = engine.hour();
-    List<Rewrite> rewrites = new ArrayList<>();
-    waiting.forEach(
-        (state, frozen) -> {
-          boolean isLowest = frozen.get(frozen.size() - 1).isFirst();
-          rewrites.add(new Rewrite(state, List.copyOf(frozen), List.of(), isLowest, hour));
-        });
-    if (rewrites.isEmpty()) {
-      onEnded(rewrites, null);
+    waiting.values().forEach(frozen -> frozen.removeIf(each -> each.state().isClosed()));
+    waiting.values().removeIf(List::isEmpty);
+    List<Flush> flushes = new ArrayList<>();
+    long allBytes = 0;
+    for (var each : waiting.entrySet()) {
+      Shard shard = each.getKey();
+      long bytes = each.getValue().stream().mapToLong(FrozenMemtable::bytes).sum();
+      boolean isLowest = shard.runs().isEmpty();
+      var style = new RunBuilder.Style(isLowest, false, isLowest ? null : shard.cacheFor(bytes));
+      flushes.add(new Flush(shard, each.getValue(), style, engine.hour()));
+      allBytes += bytes;
+    }
+    if (flushes.isEmpty()) {
+      onEnded(flushes, null);
     } else {
-      isAtEase =
-          waiting.values().stream().flatMap(List::stream).mapToLong(FrozenMemtable::bytes).sum()
-              <= USUAL_BYTES;
-      rewriteWriter.write(rewrites, failure -> onEnded(rewrites, failure));
+      isAtEase = allBytes <= USUAL_BYTES;
+      rewriteWriter.write(flushes, failure -> onEnded(flushes, failure));
     }
   }
 
-  private void onEnded(List<Rewrite> rewrites, @Nullable IOException failure) {
+  private void onEnded(List<Flush> flushes, @Nullable IOException failure) {
     due = false;
     engine.writeFailures.onWritten(this, failure);
     if (failure != null) {
       startAfter(RETRY_NANOS);
       return;
     }
-    for (Rewrite rewrite : rewrites) {
-      List<FrozenMemtable> left = Objects.requireNonNull(waiting.get(rewrite.state));
-      left.subList(left.size() - rewrite.frozen.size(), left.size()).clear();
-      if (left.isEmpty()) {
-        waiting.remove(rewrite.state);
-      }
-      if (!rewrite.state.isClosed()) {
-        rewrite.state.onFlushed(rewrite.frozen, Objects.requireNonNull(rewrite.made));
+    for (Flush flush : flushes) {
+      // Otherwise it has rows of a partition that may be erased, and is written again without.
+      if (flush.frozen.stream().noneMatch(each -> each.state().isClosed())) {
+        List<FrozenMemtable> left = Objects.requireNonNull(waiting.get(flush.shard));
+        left.subList(0, flush.frozen.size()).clear();
+        if (left.isEmpty()) {
+          waiting.remove(flush.shard);
+        }
+        flush.shard.onFlushed(flush.frozen, Objects.requireNonNull(flush.made));
       }
     }
     startAfter(GATHERING_NANOS);

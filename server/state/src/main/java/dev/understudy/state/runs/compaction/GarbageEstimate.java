@@ -5,15 +5,16 @@ import dev.understudy.state.runs.block.Block;
 import dev.understudy.state.runs.block.BlockSource;
 import dev.understudy.state.runs.block.Item;
 import dev.understudy.state.runs.block.KeyBound;
+import dev.understudy.state.runs.file.Piece;
 import dev.understudy.state.runs.file.Run;
+import dev.understudy.state.runs.file.RunList;
 import dev.understudy.state.runs.repair.BadRead;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds out how much of each of a partition's runs the newer ones hide. It looks at the rows that
- * lie at evenly spaced bytes, so a row counts by its size. It is not for the loop.
+ * Finds out how much of each of a shard's pieces the newer ones hide. It looks at the rows that lie
+ * at evenly spaced bytes, so a row counts by its size. It is not for the loop.
  */
 public final class GarbageEstimate implements BlockSource {
   static final int SAMPLES = 32;
@@ -23,32 +24,39 @@ public final class GarbageEstimate implements BlockSource {
    */
   private static final int NEIGHBOURS = 2;
 
-  final List<Run> runs;
+  final RunList runs;
+
+  /** In the order of the pieces. */
   final long[] deadBytes;
+
   @Nullable BadRead failure;
   private final BlockingReads reads;
 
   private record Row(KeyBound group, KeyBound key) {}
 
-  GarbageEstimate(List<Run> runs, BlockingReads reads) {
+  GarbageEstimate(RunList runs, BlockingReads reads) {
     this.runs = runs;
     this.reads = reads;
-    deadBytes = new long[runs.size()];
+    deadBytes = new long[runs.pieces().size()];
   }
 
   GarbageEstimate make() {
-    long stride = Run.bytesOf(runs) / SAMPLES;
+    long stride = runs.bytes / SAMPLES;
     long at = stride / 2;
     try {
-      for (int i = 1; i < runs.size(); i++) {
-        Run run = runs.get(i);
-        for (; at < run.treeBytes; at += stride) {
-          Row row = rowUnder(run, run.root(this), null, run.start + at);
-          if (row != null && runs.subList(0, i).stream().anyMatch(newer -> hides(newer, row))) {
-            deadBytes[i] += stride;
+      int index = runs.tiers.get(0).pieces.size();
+      for (int tier = 1; tier < runs.tiers.size(); tier++) {
+        for (Piece piece : runs.tiers.get(tier).pieces) {
+          Run run = piece.run();
+          for (; at < run.treeBytes; at += stride) {
+            Row row = rowUnder(run, run.root(this), null, run.start + at);
+            if (row != null && piece.range().contains(row.group) && isHidden(row, tier)) {
+              deadBytes[index] += stride;
+            }
           }
+          at -= run.treeBytes;
+          index++;
         }
-        at -= run.treeBytes;
       }
     } catch (BadRead bad) {
       failure = bad;
@@ -61,14 +69,18 @@ public final class GarbageEstimate implements BlockSource {
     Row found = null;
     for (int i = 0, tried = 0; i < block.count() && found == null && tried < NEIGHBOURS; i++) {
       Item item = itemOf(block, i);
-      if (item.kind == Item.CHILD && endsAfter(item, offset)) {
+      if (item.kind == Item.CHILD && endsAfter(run, item, offset)) {
         tried++;
-        Block child = read(run, item.childOffset, item.childLength);
+        Block child = run.child(item, this);
+        long into = offset - run.offsetOf(item);
         found =
-            offset >= item.childOffset
-                ? rowIn(child, group, (int) (offset - item.childOffset))
+            into >= 0
+                ? rowIn(
+                    child, group, (int) (into * (child.end() - child.start()) / item.childLength))
                 : rowUnder(run, child, group, offset);
-      } else if (item.kind == Item.ROW && group == null && reaches(Block.inside(item), offset)) {
+      } else if (item.kind == Item.ROW
+          && group == null
+          && reaches(run, Block.inside(item), offset)) {
         tried++;
         found = rowUnder(run, Block.inside(item), item.low, offset);
       }
@@ -76,14 +88,14 @@ public final class GarbageEstimate implements BlockSource {
     return found;
   }
 
-  private static boolean reaches(Block root, long offset) {
+  private static boolean reaches(Run run, Block root, long offset) {
     return IntStream.range(0, root.count())
         .mapToObj(i -> itemOf(root, i))
-        .anyMatch(item -> item.kind == Item.CHILD && endsAfter(item, offset));
+        .anyMatch(item -> item.kind == Item.CHILD && endsAfter(run, item, offset));
   }
 
-  private static boolean endsAfter(Item child, long offset) {
-    return child.childOffset + child.childLength > offset;
+  private static boolean endsAfter(Run run, Item child, long offset) {
+    return run.offsetOf(child) + child.childLength > offset;
   }
 
   private static @Nullable Row rowIn(Block block, @Nullable KeyBound group, int at) {
@@ -104,6 +116,12 @@ public final class GarbageEstimate implements BlockSource {
     return item;
   }
 
+  private boolean isHidden(Row row, int tier) {
+    return runs.tiers.subList(0, tier).stream()
+        .map(newer -> newer.runAt(row.group))
+        .anyMatch(newer -> newer != null && hides(newer, row));
+  }
+
   private boolean hides(Run newer, Row row) {
     Item group = new Item();
     return newer.find(newer.root(this), row.group, this, group)
@@ -111,9 +129,12 @@ public final class GarbageEstimate implements BlockSource {
   }
 
   @Override
-  public Block read(Run run, long offset, int length) {
+  public Block read(Run run, long offset, int length, int plainLength) {
     byte[] bytes = new byte[length];
     run.fill(reads, offset, bytes, 0, length);
-    return run.checked(offset, bytes, 0, length);
+    Block stored = run.checked(offset, bytes, 0, length);
+    return plainLength == 0
+        ? stored
+        : run.decompressed(stored, new byte[plainLength], 0, plainLength);
   }
 }

@@ -2,15 +2,16 @@ package dev.understudy.state.runs.compaction;
 
 import dev.understudy.env.Environment;
 import dev.understudy.state.runs.RunEngine;
-import dev.understudy.state.runs.RunState;
-import dev.understudy.state.runs.file.Run;
+import dev.understudy.state.runs.Shard;
+import dev.understudy.state.runs.file.Piece;
+import dev.understudy.state.runs.file.RunList;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
 /**
- * Makes an {@link GarbageEstimate} of each partition that has changed, one at a time. It is for the
+ * Makes an {@link GarbageEstimate} of each shard that has changed, one at a time. It is for the
  * loop.
  */
 public final class GarbageEstimator {
@@ -23,8 +24,8 @@ public final class GarbageEstimator {
 
   private final RunEngine engine;
   private final Environment env;
-  private final Set<RunState> changed = new LinkedHashSet<>();
-  private final ArrayDeque<RunState> round = new ArrayDeque<>();
+  private final Set<Shard> changed = new LinkedHashSet<>();
+  private final ArrayDeque<Shard> round = new ArrayDeque<>();
   private boolean due;
 
   public GarbageEstimator(RunEngine engine) {
@@ -32,19 +33,19 @@ public final class GarbageEstimator {
     env = engine.host.env();
   }
 
-  public void consider(RunState state) {
-    if (isWorthIt(state)) {
-      changed.add(state);
+  public void consider(Shard shard) {
+    if (isWorthIt(shard)) {
+      changed.add(shard);
       startLater();
     }
   }
 
-  private static boolean isWorthIt(RunState state) {
-    return !state.isClosed()
-        && !state.isUnreadable
-        && state.stop() == null
-        && state.stored().runs().size() > 1
-        && state.stored().bytes() >= LEAST_BYTES;
+  private static boolean isWorthIt(Shard shard) {
+    return !shard.isClosed()
+        && !shard.isUnreadable()
+        && shard.health.stop() == null
+        && shard.runs().tiers.size() > 1
+        && shard.runs().bytes >= LEAST_BYTES;
   }
 
   private void startLater() {
@@ -64,31 +65,32 @@ public final class GarbageEstimator {
     while (!round.isEmpty() && !isWorthIt(round.element())) {
       round.remove();
     }
-    RunState state = round.poll();
-    if (state == null) {
+    Shard shard = round.poll();
+    if (shard == null) {
       due = false;
       startLater();
       return;
     }
-    List<Run> runs = state.stored().runs();
+    RunList runs = shard.runs();
     long startNanos = env.nanos();
     engine.catalog.hold(runs);
     env.offloadRead(
         new GarbageEstimate(runs, env.disk().blockingReads())::make,
         made -> {
-          onMade(state, made);
+          onMade(shard, made);
           env.schedule(REST_FACTOR * (env.nanos() - startNanos), this::appraiseNext);
         });
   }
 
-  private void onMade(RunState state, GarbageEstimate made) {
+  private void onMade(Shard shard, GarbageEstimate made) {
     engine.catalog.release(made.runs);
     if (made.failure != null) {
-      state.health.onFailed("a count of deleted rows", made.failure);
+      shard.health.onFailed("a count of deleted rows", made.failure);
     }
-    for (int i = 0; i < made.runs.size(); i++) {
-      made.runs.get(i).deadBytes = Math.min(made.runs.get(i).treeBytes, made.deadBytes[i]);
+    List<Piece> pieces = made.runs.pieces();
+    for (int i = 0; i < pieces.size(); i++) {
+      pieces.get(i).run().deadBytes = made.deadBytes[i];
     }
-    engine.merger.consider(state);
+    engine.merger.consider(shard);
   }
 }

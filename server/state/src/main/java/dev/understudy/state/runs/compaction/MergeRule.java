@@ -1,142 +1,218 @@
 package dev.understudy.state.runs.compaction;
 
+import dev.understudy.state.runs.file.Piece;
 import dev.understudy.state.runs.file.Run;
+import dev.understudy.state.runs.file.Tier;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Says how many of a partition's newest runs are to become one. A run is rewritten once those on it
- * outweigh it, so a row is written four times where a partition is 70 times its memtable, and nine
- * times where it is 30,000 times that. It has about as many runs.
+ * Says how many of a shard's newest tiers are to become one. A tier is rewritten once those on it
+ * outweigh it, so a row is written four times where a shard is 70 times its memtable, and nine
+ * times where it is 30,000 times that. It has about as many tiers.
  */
 public final class MergeRule {
-  private static final long LEAST_STALE_HOURS = 12;
+  /** How long rows that no longer count may stay in a file that others still use. */
+  static final long SHARED_FILE_HOURS = 12;
 
-  /** Rewriting a whole store to meet its deadline takes 18 MB/s at most. */
-  private static final long BYTES_FOR_A_STALE_HOUR = 64_000_000_000L;
+  /** A deleted row is gone within so many hours, or one for each so many bytes of the store. */
+  private static final long LEAST_PURGE_HOURS = 24;
 
-  /** How many times its size must lie on a run that is not the lowest. */
+  private static final long BYTES_FOR_A_PURGE_HOUR = 32_000_000_000L;
+
+  /** How many times its size must lie on a tier that is not the lowest. */
   private static final double UPPER_FACTOR = 2;
 
   private static final int FEWEST_UPPER = 4;
 
-  /** The same for the lowest. Partitions differ, or under an even load all would be due at once. */
+  /** The same for the lowest. Shards differ, or under an even load all would be due at once. */
   private static final double LEAST_LOWEST_FACTOR = 0.5;
 
   private static final double LOWEST_FACTOR_SPREAD = 0.4;
 
-  /** The lowest is also rewritten if that shrinks the partition by this share of it. */
+  /** The lowest is also rewritten if that shrinks the shard by this share of it. */
   private static final double SHRINKING_SHARE = 0.25;
 
-  /** An {@link GarbageEstimate} may be off by this share of a partition, as a divisor. */
+  /** An {@link GarbageEstimate} may be off by this share of a shard, as a divisor. */
   private static final int APPRAISAL_ERROR = 16;
 
   /** This {@link #surplus} comes only of merges that are behind, or of sizes that fall steadily. */
   public static final int MANY_RUNS = 7;
+
+  /** A piece is this share of the store, as a divisor, within the bounds that follow. */
+  private static final int PIECE_SHARE = 64;
+
+  private static final long LEAST_PIECE_BYTES = 8 << 20;
+  private static final long TINY_PIECE_BYTES = 2 << 10;
+  private static final long MOST_PIECE_BYTES = 256 << 20;
+
+  /** Below this share of the full size, as a divisor, a piece is joined with the next. */
+  private static final int SMALL_SHARE = 4;
+
+  /** A smaller merge of upper tiers is soon merged again. */
+  private static final long COLD_BYTES = 64 << 20;
 
   private MergeRule() {}
 
   /**
    * What the rule knows of the whole store.
    *
-   * @param staleHours how long a change may leave an older value in its partition's runs, and again
-   *     in a shared file
-   * @param roomBytes what one merge may write, since its inputs are freed only at its end
-   * @param spareShare how much of its lowest run a partition may waste, given the free space
+   * @param staleHours how long a change may leave an older value in its shard's runs
+   * @param roomBytes by how much one merge may make the store grow for a while
+   * @param spareShare how much of its lowest tier a shard may waste, given the free space
+   * @param pieceBytes what one step of a merge writes
    */
-  public record Conditions(long nowHour, long staleHours, long roomBytes, double spareShare) {
+  public record Conditions(
+      long nowHour, long staleHours, long roomBytes, double spareShare, long pieceBytes) {
+    boolean isStale(Run run) {
+      return run.isOverdue || Math.abs(nowHour - run.tally.sinceHour()) >= staleHours;
+    }
+
     boolean isShortOfSpace() {
       return spareShare < LEAST_LOWEST_FACTOR;
     }
   }
 
-  /** The number of runs beyond one for each doubling from the newest's size to that of all. */
-  public static int surplus(List<Run> runs) {
-    long times = runs.isEmpty() ? 1 : Run.bytesOf(runs) / runs.get(0).bytes();
-    return runs.size() - (Long.SIZE - 1 - Long.numberOfLeadingZeros(times));
+  /** The number of tiers beyond one for each doubling from the newest's size to that of all. */
+  public static int surplus(List<Tier> tiers) {
+    long times = tiers.isEmpty() ? 1 : Tier.bytesOf(tiers) / tiers.get(0).bytes;
+    return tiers.size() - (Long.SIZE - 1 - Long.numberOfLeadingZeros(times));
   }
 
   static long staleHours(long storeBytes) {
-    return Math.max(LEAST_STALE_HOURS, storeBytes / BYTES_FOR_A_STALE_HOUR);
+    return Math.max(LEAST_PURGE_HOURS, storeBytes / BYTES_FOR_A_PURGE_HOUR) - SHARED_FILE_HOURS;
   }
 
   /** How long a store of that size may take over rewriting itself, however soon that is wanted. */
   static long rewriteNanos(long storeBytes) {
-    return storeBytes * (TimeUnit.HOURS.toNanos(1) / BYTES_FOR_A_STALE_HOUR);
+    return storeBytes * (TimeUnit.HOURS.toNanos(1) / (2 * BYTES_FOR_A_PURGE_HOUR));
   }
 
   /** Whether the hours in the runs see to it that a deleted row is gone within that time. */
   static boolean purgesWithin(long nanos) {
-    return TimeUnit.NANOSECONDS.toHours(nanos) >= 2 * LEAST_STALE_HOURS;
+    return TimeUnit.NANOSECONDS.toHours(nanos) >= LEAST_PURGE_HOURS;
+  }
+
+  public static long pieceBytes(long storeBytes, boolean mayBeTiny) {
+    return Math.max(
+        mayBeTiny ? TINY_PIECE_BYTES : LEAST_PIECE_BYTES,
+        Math.min(MOST_PIECE_BYTES, storeBytes / PIECE_SHARE));
+  }
+
+  public static boolean isSmall(long bytes, long pieceBytes) {
+    return bytes < pieceBytes / SMALL_SHARE;
+  }
+
+  /** Whether a merge leaves a piece of its oldest tier alone, if nothing lies on it. */
+  static boolean mayStay(Piece piece, boolean isLowest, long pieceBytes) {
+    return !isSmall(piece.bytes(), pieceBytes)
+        && !piece.isCut()
+        && !piece.run().file.isDoomed
+        && !(isLowest && piece.run().tally.hasDeletions());
+  }
+
+  /** Whether what a merge of so many bytes makes will stay long enough to be worth compressing. */
+  static boolean isCold(boolean isLowest, long inputBytes) {
+    return isLowest || inputBytes >= COLD_BYTES;
   }
 
   /**
-   * It is 0 if none is due. Runs that are flawed or being merged, and those under them, are left
+   * It is 0 if none is due. Tiers that are flawed or being merged, and those under them, are left
    * alone.
    */
-  static int due(int partition, List<Run> runs, Conditions now) {
-    return dueBelow(Long.MAX_VALUE, partition, runs, now);
+  static int due(int partition, List<Tier> tiers, Conditions now) {
+    return dueBelow(Long.MAX_VALUE, partition, tiers, now);
   }
 
   /** The same, for a merge that reads less than so much. */
-  static int dueBelow(long limitBytes, int partition, List<Run> runs, Conditions now) {
+  static int dueBelow(long limitBytes, int partition, List<Tier> tiers, Conditions now) {
     int free = 0;
     long leftBytes = limitBytes;
-    while (free < runs.size()
-        && !runs.get(free).isMerging
-        && !runs.get(free).isFlawed
-        && runs.get(free).bytes() < leftBytes) {
-      leftBytes -= runs.get(free++).bytes();
+    while (free < tiers.size()
+        && tiers.get(free).bytes < leftBytes
+        && !tiers.get(free).hasAny(run -> run.isMerging || run.isFlawed)) {
+      leftBytes -= tiers.get(free++).bytes;
     }
-    while (free > 0 && mergedBytes(runs.subList(0, free)) > now.roomBytes) {
+    while (free > 0 && !fits(tiers.subList(0, free), now)) {
       free--;
     }
-    if (free == runs.size() && free > 1 && isLowestDue(partition, runs, now)) {
+    if (free == tiers.size() && free > 0 && isLowestDue(partition, tiers, now)) {
       return free;
     }
     int due = 0;
     long above = 0;
     for (int i = 0; i < free; i++) {
-      Run run = runs.get(i);
-      boolean outweighed = i + 1 >= FEWEST_UPPER && above >= UPPER_FACTOR * run.treeBytes;
-      due = outweighed || run.file.isDoomed ? i + 1 : due;
-      above += run.treeBytes;
+      Tier tier = tiers.get(i);
+      boolean outweighed = i + 1 >= FEWEST_UPPER && above >= UPPER_FACTOR * tier.treeBytes();
+      due = outweighed || tier.hasAny(run -> run.file.isDoomed) ? i + 1 : due;
+      above += tier.treeBytes();
     }
-    return surplus(runs.subList(0, free)) > MANY_RUNS ? Math.max(due, free / 2) : due;
+    return surplus(tiers.subList(0, free)) > MANY_RUNS ? Math.max(due, free / 2) : due;
   }
 
-  private static boolean isLowestDue(int partition, List<Run> runs, Conditions now) {
-    long lowestBytes = runs.get(runs.size() - 1).treeBytes;
+  /** Beside the piece that is being written, each tier has one that is partly rewritten. */
+  private static boolean fits(List<Tier> tiers, Conditions now) {
+    if (Tier.bytesOf(tiers) <= now.roomBytes || mergedBytes(tiers) <= now.roomBytes) {
+      return true;
+    }
+    long twiceBytes = 0;
+    for (Tier tier : tiers) {
+      twiceBytes += tier.pieces.stream().mapToLong(Piece::bytes).max().orElse(0);
+    }
+    return now.pieceBytes <= now.roomBytes - twiceBytes;
+  }
+
+  private static boolean isLowestDue(int partition, List<Tier> tiers, Conditions now) {
+    Tier lowest = tiers.get(tiers.size() - 1);
+    // It has deletions if an erasure took all that lay under it.
+    if (lowest.hasAny(run -> run.tally.hasDeletions())) {
+      return true;
+    } else if (tiers.size() == 1) {
+      return false;
+    }
     long above = 0;
-    for (Run run : runs.subList(0, runs.size() - 1)) {
-      if (Math.abs(now.nowHour - run.tally.sinceHour()) >= now.staleHours) {
+    for (Tier tier : tiers.subList(0, tiers.size() - 1)) {
+      if (tier.hasAny(now::isStale)) {
         return true;
       }
-      above += run.treeBytes;
+      above += tier.treeBytes();
     }
-    long deleted = Math.max(deletedFromLast(runs), appraisedAsDead(runs));
+    long lowestBytes = lowest.treeBytes();
+    long deleted = Math.max(deletedFromLast(tiers), appraisedAsDead(tiers));
     double place = ((partition * 0x9E3779B9) >>> 16) / 65_536.0;
     return above >= (LEAST_LOWEST_FACTOR + LOWEST_FACTOR_SPREAD * place) * lowestBytes
         || deleted - above >= SHRINKING_SHARE * lowestBytes
         || Math.max(above, deleted) >= now.spareShare * lowestBytes;
   }
 
-  /** An estimate. The runs must be a partition's newest. */
-  static long mergedBytes(List<Run> runs) {
-    long bytes = Run.bytesOf(runs);
-    return bytes - Math.max(deletedFromLast(runs), appraisedAsDead(runs) - bytes / APPRAISAL_ERROR);
+  /** An estimate. The tiers must be a shard's newest. */
+  static long mergedBytes(List<Tier> tiers) {
+    long bytes = Tier.bytesOf(tiers);
+    return bytes
+        - Math.max(deletedFromLast(tiers), appraisedAsDead(tiers) - bytes / APPRAISAL_ERROR);
   }
 
-  private static long appraisedAsDead(List<Run> runs) {
-    return runs.stream().mapToLong(run -> run.deadBytes).sum();
-  }
-
-  private static long deletedFromLast(List<Run> runs) {
-    Run last = runs.get(runs.size() - 1);
-    long deleted = 0;
-    for (Run run : runs.subList(0, runs.size() - 1)) {
-      deleted += last.hiddenBytes(run.tally.deletions(), run.tally.coveredBytes());
+  private static long appraisedAsDead(List<Tier> tiers) {
+    long bytes = 0;
+    for (Tier tier : tiers) {
+      long dead = 0;
+      for (Piece piece : tier.pieces) {
+        dead += piece.share(piece.run().deadBytes);
+      }
+      bytes += Math.min(dead, tier.treeBytes());
     }
-    return Math.min(deleted, last.treeBytes);
+    return bytes;
+  }
+
+  private static long deletedFromLast(List<Tier> tiers) {
+    long deletions = 0;
+    long coveredBytes = 0;
+    for (Tier tier : tiers.subList(0, tiers.size() - 1)) {
+      Run.Tally tally = tier.tally();
+      deletions += tally.deletions();
+      coveredBytes += tally.coveredBytes();
+    }
+    Tier last = tiers.get(tiers.size() - 1);
+    return Math.min(last.hiddenBytes(deletions, coveredBytes), last.treeBytes());
   }
 }

@@ -4,8 +4,9 @@ import dev.understudy.env.Disk.Lane;
 import dev.understudy.env.Environment;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.runs.RunEngine;
-import dev.understudy.state.runs.RunState;
-import dev.understudy.state.runs.file.Run;
+import dev.understudy.state.runs.Shard;
+import dev.understudy.state.runs.file.Piece;
+import dev.understudy.state.runs.file.Tier;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,6 +28,7 @@ public final class Merger {
   private static final long SHARED_FILE_BYTES = 32 << 20;
   private static final int FREE_SHARE = 8;
   private static final long GATHERING_NANOS = 100_000_000;
+  private static final long NO_ROOM_NANOS = 500_000_000;
   private static final long RETRY_NANOS = 5_000_000_000L;
 
   private final RunEngine engine;
@@ -43,9 +45,9 @@ public final class Merger {
     }
   }
 
-  /** Comes whenever a merge may have become due for a state. */
-  public void consider(RunState state) {
-    largestFirst.forEach(line -> line.consider(state));
+  /** Comes whenever a merge may have become due for a shard. */
+  public void consider(Shard shard) {
+    largestFirst.forEach(line -> line.consider(shard));
   }
 
   /** About what the merges under way write in all. */
@@ -54,12 +56,12 @@ public final class Merger {
   }
 
   private final class Line {
-    private final Set<RunState> waiting = new LinkedHashSet<>();
+    private final Set<Shard> waiting = new LinkedHashSet<>();
     private final RewriteWriter rewriteWriter =
         new RewriteWriter(env, engine.catalog, Lane.BULK, () -> !engine.hasManyRuns());
     private final long leastBytes;
     private final long limitBytes;
-    private final Set<RunState> merging = new LinkedHashSet<>();
+    private final List<Merge> merging = new ArrayList<>();
     private long promisedBytes;
     private boolean due;
 
@@ -72,40 +74,37 @@ public final class Merger {
       return leastBytes == 0;
     }
 
-    void consider(RunState state) {
-      if (!dueOf(state).isEmpty()) {
-        waiting.add(state);
+    void consider(Shard shard) {
+      if (!dueOf(shard).isEmpty()) {
+        waiting.add(shard);
         startAfter(gatheringNanos());
       }
     }
 
-    private List<Run> dueOf(RunState state) {
-      if (state.isClosed() || state.isUnreadable) {
+    private List<Tier> dueOf(Shard shard) {
+      if (shard.isClosed() || shard.isUnreadable()) {
         return List.of();
       }
-      List<Run> runs = state.stored().runs();
-
-      List<Run> first =
-          runs.subList(
-              0,
-              MergeRule.dueBelow(
-                  limitBytes, state.partition, runs, engine.spaceReclaimer.conditions()));
-      return Run.bytesOf(first) < leastBytes ? List.of() : first;
+      List<Tier> tiers = shard.runs().tiers;
+      MergeRule.Conditions now = engine.spaceReclaimer.conditions();
+      List<Tier> first = tiers.subList(0, MergeRule.dueBelow(limitBytes, shard.name, tiers, now));
+      return Tier.bytesOf(first) < leastBytes ? List.of() : first;
     }
 
     private long gatheringNanos() {
-      return !sharesFiles() || engine.hasManyRuns() ? 0 : GATHERING_NANOS;
+      return !sharesFiles() || !merging.isEmpty() || engine.hasManyRuns() ? 0 : GATHERING_NANOS;
     }
 
     private void startAfter(long nanos) {
-      if (!due && !waiting.isEmpty()) {
+      if (!due && (!waiting.isEmpty() || !merging.isEmpty())) {
         due = true;
         env.schedule(nanos, this::start);
       }
     }
 
     private void start() {
-      List<Rewrite> rewrites = new ArrayList<>();
+      List<Merge.Step> steps = new ArrayList<>();
+      dropEnded();
       // Its last merge may take half of what is free on top of this.
       long sharedBytes =
           Math.min(SHARED_FILE_BYTES, 1 + engine.spaceReclaimer.freeBytes() / FREE_SHARE);
@@ -113,38 +112,59 @@ public final class Merger {
         orderByFile();
       }
       long room = sharesFiles() ? sharedBytes : 1;
-      for (RunState state = next(); room > 0 && state != null; state = next()) {
-        waiting.remove(state);
-        List<Run> runs = List.copyOf(dueOf(state));
-        if (!runs.isEmpty()) {
-          boolean isLowest = runs.size() == state.stored().runs().size();
-          rewrites.add(new Rewrite(state, List.of(), runs, isLowest, engine.hour()));
-          runs.forEach(run -> run.isMerging = true);
-          engine.catalog.hold(runs);
-          room -= Run.bytesOf(runs);
-          merging.add(state);
-          promisedBytes += MergeRule.mergedBytes(runs);
+      for (Merge merge : merging) {
+        // What its last steps have freed comes back only once the list is saved.
+        if (room > 0 && merge.stepBytes() <= engine.spaceReclaimer.conditions().roomBytes()) {
+          room -= take(merge, steps);
         }
       }
-      due = !rewrites.isEmpty();
-      if (due) {
-        rewriteWriter.write(rewrites, failure -> onEnded(rewrites, failure));
+      for (Shard shard = next(); room > 0 && shard != null; shard = next()) {
+        waiting.remove(shard);
+        List<Tier> tiers = List.copyOf(dueOf(shard));
+        if (!tiers.isEmpty()) {
+          Merge merge = new Merge(engine, shard, tiers);
+          merging.add(merge);
+          room -= take(merge, steps);
+        }
       }
+      due = !steps.isEmpty();
+      if (due) {
+        rewriteWriter.write(steps, failure -> onEnded(steps, failure));
+      } else if (!merging.isEmpty()) {
+        startAfter(NO_ROOM_NANOS);
+      }
+    }
+
+    /** Returns about how much the step reads. */
+    private long take(Merge merge, List<Merge.Step> steps) {
+      Merge.Step step = merge.nextStep();
+      steps.add(step);
+      engine.catalog.hold(step.inputs);
+      promisedBytes += merge.stepBytes();
+      return Math.min(step.inputs.bytes, engine.pieceBytes());
+    }
+
+    private void dropEnded() {
+      List<Merge> ended = merging.stream().filter(merge -> !merge.canGoOn()).toList();
+      merging.removeAll(ended);
+      ended.forEach(Merge::end);
+      ended.forEach(merge -> Merger.this.consider(merge.shard));
     }
 
     /** No space comes back until all runs of a file have left it. */
     private void orderByFile() {
-      List<RunState> ordered = new ArrayList<>(waiting);
+      List<Shard> ordered = new ArrayList<>(waiting);
       ordered.sort(Comparator.comparingLong(this::rankOf));
       waiting.clear();
       waiting.addAll(ordered);
     }
 
-    private long rankOf(RunState state) {
-      if (state.surplus() >= MergeRule.MANY_RUNS) {
+    private long rankOf(Shard shard) {
+      if (shard.surplus() >= MergeRule.MANY_RUNS) {
         return 0;
       }
-      return state.stored().runs().stream()
+      return shard.runs().pieces().stream()
+          .map(Piece::run)
           .filter(run -> run.file.isDoomed)
           .mapToLong(run -> run.file.number)
           .min()
@@ -155,38 +175,38 @@ public final class Merger {
      * One whose runs pile up goes first, as all writes will soon wait for it. Any keeps its place
      * until a smaller merge of it has ended.
      */
-    private @Nullable RunState next() {
-      Stream<RunState> candidates = waiting.stream();
+    private @Nullable Shard next() {
+      Stream<Shard> candidates = waiting.stream();
       if (!sharesFiles()
-          && waiting.stream().anyMatch(state -> state.surplus() >= MergeRule.MANY_RUNS)) {
-        candidates = candidates.max(Comparator.comparingInt(RunState::surplus)).stream();
+          && waiting.stream().anyMatch(shard -> shard.surplus() >= MergeRule.MANY_RUNS)) {
+        candidates = candidates.max(Comparator.comparingInt(Shard::surplus)).stream();
       }
-      return candidates.filter(state -> !isInASmallerMerge(state)).findFirst().orElse(null);
+      return candidates.filter(shard -> !isInASmallerMerge(shard)).findFirst().orElse(null);
     }
 
-    private boolean isInASmallerMerge(RunState state) {
+    private boolean isInASmallerMerge(Shard shard) {
       return largestFirst.stream()
-          .anyMatch(line -> line.leastBytes < leastBytes && line.merging.contains(state));
+          .filter(line -> line.leastBytes < leastBytes)
+          .anyMatch(line -> line.merging.stream().anyMatch(merge -> merge.shard == shard));
     }
 
-    private void onEnded(List<Rewrite> rewrites, @Nullable IOException failure) {
-      merging.clear();
+    private void onEnded(List<Merge.Step> steps, @Nullable IOException failure) {
       promisedBytes = 0;
-      largestFirst.forEach(line -> line.startAfter(line.gatheringNanos()));
-
-      for (Rewrite rewrite : rewrites) {
-        rewrite.runs.forEach(run -> run.isMerging = false);
-        DiskStore.Failure unread = rewrite.failure;
+      for (Merge.Step step : steps) {
+        DiskStore.Failure unread = step.failure;
         if (unread != null) {
-          rewrite.state.health.onFailed("a merge", unread);
-        } else if (failure == null && rewrite.made != null && !rewrite.state.isClosed()) {
+          step.merge().giveUp();
+          step.shard.health.onFailed("a merge", unread);
+        } else if (failure != null) {
+          step.merge().giveUp();
+        } else if (step.merge().canGoOn()) {
           env.reached("runs are merged");
-          rewrite.state.onMerged(rewrite.runs, rewrite.made);
+          step.list();
         }
-
-        engine.catalog.release(rewrite.runs);
-        consider(rewrite.state);
+        engine.catalog.release(step.inputs);
       }
+      dropEnded();
+      largestFirst.forEach(line -> line.startAfter(line.gatheringNanos()));
       engine.spaceReclaimer.onMerged();
       if (failure != null) {
         engine.host.events().onNotStored();

@@ -28,7 +28,6 @@ public final class RewriteWriter {
   private final BlockingReads reads;
   private final BooleanSupplier mayRest;
   private Encoder buffer = Encoder.sharing(0);
-  private boolean busy;
 
   /**
    * While it may rest, it takes about a quarter of a core, and syncs in pieces too small to hold up
@@ -42,30 +41,26 @@ public final class RewriteWriter {
     reads = env.disk().blockingReads();
   }
 
-  boolean isBusy() {
-    return busy;
-  }
-
   /** After a success the runs are synced. Those that the completion does not list are deleted. */
-  public void write(List<Rewrite> rewrites, Completion done) {
-    busy = true;
+  public void write(List<? extends Rewrite> rewrites, Completion done) {
+
     new Job(rewrites, done).step();
   }
 
   private final class Job {
     private final RunOutput output = new RunOutput(env, catalog, lane, buffer);
     private final int stepBytes = env.rarely("the store writes in tiny steps") ? 512 : STEP_BYTES;
-    private final List<Rewrite> rewrites;
+    private final List<? extends Rewrite> rewrites;
     private final Completion done;
     private int ended;
 
-    Job(List<Rewrite> rewrites, Completion done) {
+    Job(List<? extends Rewrite> rewrites, Completion done) {
       this.rewrites = rewrites;
       this.done = done;
     }
 
     void step() {
-      if (rewrites.get(rewrites.size() - 1).state.isClosed() && ended == rewrites.size() - 1) {
+      if (ended == rewrites.size() - 1 && !rewrites.get(ended).isWanted()) {
         // All that is left is of no use, and may be very large.
         output.builder.abandonRun();
         ended++;
@@ -84,12 +79,13 @@ public final class RewriteWriter {
           && rewrites.get(ended).step(output.builder, stepBytes, reads)) {
         ended++;
       }
+      output.prepare();
       return ended == rewrites.size();
     }
 
     private void onWritten(boolean isLast, long startNanos, @Nullable IOException failure) {
       if (isLast || failure != null) {
-        busy = false;
+
         buffer = buffer.array().length > 3 * STEP_BYTES ? Encoder.sharing(0) : buffer;
         done.onComplete(failure);
         output.close();

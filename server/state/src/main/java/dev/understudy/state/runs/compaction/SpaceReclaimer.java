@@ -4,9 +4,11 @@ import dev.understudy.env.Environment;
 import dev.understudy.env.SlicedWalk;
 import dev.understudy.env.Space;
 import dev.understudy.state.runs.RunEngine;
-import dev.understudy.state.runs.RunState;
+import dev.understudy.state.runs.Shard;
+import dev.understudy.state.runs.file.Piece;
 import dev.understudy.state.runs.file.Run;
 import dev.understudy.state.runs.file.RunFile;
+import dev.understudy.state.runs.file.Tier;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
@@ -43,6 +45,7 @@ public final class SpaceReclaimer {
 
   private static final long HURRY_GAP_NANOS = 3_000_000_000L;
   private static final long SMALL_FILE_BYTES = 1 << 20;
+  private static final int SMALL_FILE_SHARE = 8;
   private static final int MOST_SMALL_FILES = 64;
 
   private final RunEngine engine;
@@ -81,16 +84,26 @@ public final class SpaceReclaimer {
       env.schedule(
           Math.max(ageNanos / 2, MergeRule.rewriteNanos(storeBytes)),
           () -> {
-            review(SpaceReclaimer::doomIfChanged);
+            review(SpaceReclaimer::purgeNow);
             purgeWithin(ageNanos);
           });
     }
   }
 
-  private static void doomIfChanged(RunState state) {
-    List<Run> runs = state.stored().runs();
-    runs.forEach(
-        run -> run.file.isDoomed |= runs.size() > 1 || run.file.liveBytes < run.file.length);
+  private static void purgeNow(Shard shard) {
+    for (Tier tier : shard.runs().tiers) {
+      for (Piece piece : tier.pieces) {
+        Run run = piece.run();
+        run.isOverdue = tier != shard.runs().lowest();
+        // The others in a shared file must leave it together with the rows that are to go.
+        boolean isShared = run.bytes() < run.file.length && shard.runs().tiers.size() > 1;
+        run.file.isDoomed |= isShared || hasDeadBytes(piece);
+      }
+    }
+  }
+
+  private static boolean hasDeadBytes(Piece piece) {
+    return piece.isCut() || piece.run().file.liveBytes < piece.run().file.length;
   }
 
   /** Space is wanted now. */
@@ -109,10 +122,6 @@ public final class SpaceReclaimer {
       nextTidyingNanos = env.nanos() + SPACE_NANOS;
       sweep(0, HURRIED_SHARE);
     }
-  }
-
-  public long storeBytes() {
-    return storeBytes;
   }
 
   public long freeBytes() {
@@ -139,16 +148,16 @@ public final class SpaceReclaimer {
     // Both the active and the frozen memtables have yet to be written.
     long besideFlushes = leftBytes - 2 * engine.mostUnwrittenBytes();
     long roomBytes = Math.min(leftBytes / 2, Math.max(leftBytes / LAST_ROOM_SHARE, besideFlushes));
-    return new MergeRule.Conditions(engine.hour(), staleHours, roomBytes, spareShare);
+    return new MergeRule.Conditions(
+        engine.hour(), staleHours, roomBytes, spareShare, engine.pieceBytes());
   }
 
   private void sweep(long patienceNanos, double mostDeadShare) {
     Collection<RunFile> files = engine.catalog.files();
-    storeBytes = files.stream().mapToLong(file -> file.liveBytes).sum();
+    storeBytes = engine.catalog.storeBytes();
     staleHours = MergeRule.staleHours(storeBytes);
     double deadShare = Math.min(mostDeadShare, conditions().spareShare());
-    boolean tooManySmall =
-        files.stream().filter(SpaceReclaimer::isSmall).count() > MOST_SMALL_FILES;
+    boolean tooManySmall = files.stream().filter(this::isSmall).count() > MOST_SMALL_FILES;
     boolean doomed = false;
     long now = env.nanos();
     for (RunFile file : files) {
@@ -171,23 +180,26 @@ public final class SpaceReclaimer {
     wasTight = isTight;
     if (doomed || mayFit || reviewedHour != engine.hour()) {
       reviewedHour = engine.hour();
-      review(state -> state.stored().runs().forEach(this::doomIfOld));
+      review(shard -> shard.runs().pieces().forEach(this::doomIfOld));
     }
   }
 
-  private void review(Consumer<RunState> doom) {
-    List<RunState> states = engine.states();
+  private void review(Consumer<Shard> doom) {
+    List<Shard> shards = engine.shards();
     SlicedWalk slicedWalk = new SlicedWalk(env);
     slicedWalk.through(
-        states, doom, () -> slicedWalk.through(states, engine.merger::consider, () -> {}));
+        shards, doom, () -> slicedWalk.through(shards, engine.merger::consider, () -> {}));
   }
 
-  private void doomIfOld(Run run) {
-    boolean isOld = Math.abs(reviewedHour - run.tally.sinceHour()) >= staleHours;
-    run.file.isDoomed |= isOld && run.file.liveBytes < run.file.length;
+  private void doomIfOld(Piece piece) {
+    long hours = Math.abs(reviewedHour - piece.run().tally.sinceHour());
+    piece.run().file.isDoomed |= hours >= MergeRule.SHARED_FILE_HOURS && hasDeadBytes(piece);
   }
 
-  private static boolean isSmall(RunFile file) {
-    return file.liveBytes > 0 && file.length < SMALL_FILE_BYTES;
+  /** No merge makes a piece that small, but for the last of a tier. */
+  private boolean isSmall(RunFile file) {
+    return file.liveBytes > 0
+        && file.length < engine.pieceBytes() / SMALL_FILE_SHARE
+        && file.length < SMALL_FILE_BYTES;
   }
 }

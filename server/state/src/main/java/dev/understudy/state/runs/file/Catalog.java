@@ -8,6 +8,7 @@ import dev.understudy.env.Disk.Lane;
 import dev.understudy.env.DiskFile;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.runs.compaction.WriteFailures;
 import java.io.IOException;
@@ -32,6 +33,8 @@ public final class Catalog {
   /** Manifests that nobody waits for take about a megabyte a second. */
   private static final long GAP_NANOS_PER_BYTE = 1000;
 
+  public final ArrivedPieces arrived;
+
   private final Host host;
   private final Environment env;
   private final WriteFailures writeFailures;
@@ -46,7 +49,9 @@ public final class Catalog {
 
   private final TreeMap<Long, RunFile> files = new TreeMap<>();
   private long nextFile = 1;
+  private long storeBytes;
   private boolean exists;
+  private boolean hasPieces;
 
   // These are for the next manifest.
   private List<Runnable> onceDurable = new ArrayList<>();
@@ -66,6 +71,7 @@ public final class Catalog {
     this.host = host;
     this.writeFailures = writeFailures;
     env = host.env();
+    arrived = new ArrivedPieces(env, this);
   }
 
   /** A file that the opening has found, or that its manifest names. */
@@ -84,6 +90,7 @@ public final class Catalog {
   /** Comes after the last {@link #adopt}, and deletes the files that no state uses. */
   public void onOpened(StoreManifest manifest) {
     exists = true;
+    hasPieces |= manifest.hasPieces();
     manifest.streams().forEach(stream -> streams.put(stream.number(), stream));
     nextFile = Math.max(nextFile, manifest.nextFile());
     if (manifest.states().size() > listed.size()) {
@@ -92,7 +99,17 @@ public final class Catalog {
       onceDurable.add(() -> manifest.states().forEach(state -> release(state.runs())));
       onErased();
     }
+    arrived.onOpened(manifest.arrived());
     List.copyOf(files.values()).forEach(this::deleteIfUnused);
+  }
+
+  /**
+   * Whether the formats of the third feature level may be written. A start knows that from the list
+   * before it has heard the level.
+   */
+  public boolean hasPieces() {
+    hasPieces |= host.events().level() >= Levels.THIRD || !streams.isEmpty() || !copies.isEmpty();
+    return hasPieces;
   }
 
   /** The files that were found are no longer the store's. */
@@ -140,12 +157,24 @@ public final class Catalog {
     }
   }
 
+  /** The same for some of a shard's partitions, without which that is left. */
+  public void unlistAllBut(Object lister, StoredRuns left) {
+    count(left, 1);
+    hold(left.runs());
+    countErased(left, -1);
+    erase(List.of(Objects.requireNonNull(listed.put(lister, left))));
+  }
+
   private void erase(List<StoredRuns> states) {
     for (StoredRuns old : states) {
-      old.runs().forEach(run -> run.file.erasedBytes += run.bytes());
+      countErased(old, 1);
       retire(old);
     }
     onErased();
+  }
+
+  private static void countErased(StoredRuns stored, int sign) {
+    stored.runs().pieces().forEach(piece -> piece.run().file.erasedBytes += sign * piece.bytes());
   }
 
   public List<StoredStream> streams() {
@@ -200,7 +229,7 @@ public final class Catalog {
 
   /** Writes a manifest of this state alone, and has its files renamed when they are to go. */
   public void setAside(StoredRuns stored) {
-    stored.runs().forEach(run -> run.file.isKept = true);
+    stored.runs().pieces().forEach(piece -> piece.run().file.isKept = true);
     String name =
         "%s%s-%d-%d"
             .formatted(
@@ -208,7 +237,10 @@ public final class Catalog {
                 StoreManifest.NAME,
                 stored.partition(),
                 stored.position().index());
-    byte[] bytes = new StoreManifest(host.events().owner(), nextFile, List.of(stored)).encode();
+    byte[] bytes =
+        new StoreManifest(
+                host.events().owner(), nextFile, List.of(stored), List.of(), Map.of(), hasPieces())
+            .encode();
     DiskFile list = env.disk().open(name, Lane.MANIFEST);
     list.writeAndSync(0, bytes, bytes.length, unused -> {});
     list.close();
@@ -230,23 +262,34 @@ public final class Catalog {
     }
   }
 
-  private static void count(StoredRuns stored, int sign) {
-    stored.runs().forEach(run -> run.file.liveBytes += sign * run.bytes());
+  /** Of all that is listed. */
+  public long storeBytes() {
+    return storeBytes;
   }
 
-  public void hold(List<Run> runs) {
-    for (Run run : runs) {
-      if (run.file.holds++ == 0 && !files.containsKey(run.file.number)) {
-        throw new IllegalStateException(run.file.name + " is held after its deletion");
-      }
+  private void count(StoredRuns stored, int sign) {
+    storeBytes += sign * stored.runs().bytes;
+    stored.runs().pieces().forEach(piece -> piece.run().file.liveBytes += sign * piece.bytes());
+  }
+
+  /** Keeps its files until it is released. They must not have gone yet. */
+  public void hold(RunList runs) {
+    for (Piece piece : runs.pieces()) {
+      hold(piece.run().file);
     }
   }
 
-  public void release(List<Run> runs) {
-    runs.forEach(run -> release(run.file));
+  public void hold(RunFile file) {
+    if (file.holds++ == 0 && !files.containsKey(file.number)) {
+      throw new IllegalStateException(file.name + " is held after its deletion");
+    }
   }
 
-  void release(RunFile file) {
+  public void release(RunList runs) {
+    runs.pieces().forEach(piece -> release(piece.run().file));
+  }
+
+  public void release(RunFile file) {
     if (--file.holds < 0) {
       throw new IllegalStateException(file.name + " is released more often than it was held");
     }
@@ -280,7 +323,7 @@ public final class Catalog {
     }
   }
 
-  private void onChanged() {
+  void onChanged() {
     changed = true;
     if (!saving && (rest == null || !waiting.isEmpty())) {
       if (rest != null) {
@@ -312,11 +355,18 @@ public final class Catalog {
       StoredStream old = latest.get(copy.stream.number());
       if (old == null || old.low().index() <= copy.stream.low().index()) {
         latest.put(copy.stream.number(), copy.stream);
-        states.removeIf(state -> copy.stream.partitions().contains(state.partition()));
+        states.replaceAll(state -> state.without(copy.stream.partitions()::contains));
+        states.removeIf(StoredRuns::isEmpty);
         states.addAll(copy.states);
       }
     }
-    return new StoreManifest(host.events().owner(), nextFile, states, List.copyOf(latest.values()));
+    return new StoreManifest(
+        host.events().owner(),
+        nextFile,
+        states,
+        List.copyOf(latest.values()),
+        arrived.listed(),
+        hasPieces());
   }
 
   /** The first sync of the directory is for new files of runs, whose names must not come later. */

@@ -2,6 +2,9 @@ package dev.understudy.state.runs.file;
 
 import dev.understudy.env.BlockingReads;
 import dev.understudy.protocol.wire.Checksums;
+import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.state.DiskStore;
+import dev.understudy.state.compression.Zstandard;
 import dev.understudy.state.runs.block.Block;
 import dev.understudy.state.runs.block.BlockSource;
 import dev.understudy.state.runs.block.Item;
@@ -14,13 +17,12 @@ import dev.understudy.state.runs.repair.BadRead;
 import dev.understudy.state.runs.repair.RunHealth;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One layer of a partition, in one stretch of a file: blocks, each followed by its checksum, with
- * children before their parents. The last two are the root and the request ids. The root's tree has
- * a row for each group, whose value is the root of that group's own tree.
+ * Groups in one stretch of a file: blocks, each followed by its checksum, with children before
+ * their parents. The last two are the root and the request ids. The root's tree has a row for each
+ * group, whose value is the root of that group's own tree.
  */
 public final class Run {
   public static final int CHECKSUM_BYTES = Integer.BYTES;
@@ -34,12 +36,19 @@ public final class Run {
   /** Of the blocks up to and with the root. */
   public final long treeBytes;
 
-  final int rootLength;
+  public final int rootLength;
   public final int idsLength;
   public final Tally tally;
+  public final Seal seal;
 
-  /** The layers above it hold every change after this entry. It is set before it is listed. */
+  /** A lone partition has every later change in the layers above. It is set before it is listed. */
   public long throughIndex;
+
+  /** Whether what it hides is to go now, whatever its hour. That is for the loop. */
+  public boolean isOverdue;
+
+  /** Whether a copy has failed to read it as a whole. That is for the loop. */
+  public boolean isSuspect;
 
   /** Whether a merge has it. That is for the loop. */
   public boolean isMerging;
@@ -65,33 +74,63 @@ public final class Run {
    * @param coveredBytes about how much of older runs its gaps cover
    * @param sinceHour the hour since 1970 in which it was written, or for a run that lies on others,
    *     in which its oldest change was
+   * @param hasDeletions whether it has any deletion or gap
    */
-  public record Tally(long rows, long deletions, long coveredBytes, long sinceHour) {}
+  public record Tally(
+      long rows, long deletions, long coveredBytes, long sinceHour, boolean hasDeletions) {
+    public static final Tally NONE = new Tally(0, 0, 0, Long.MAX_VALUE, false);
 
-  public Run(RunFile file, long start, long treeBytes, int rootLength, int idsLength, Tally tally) {
+    public Tally plus(Piece piece) {
+      Tally more = piece.run().tally;
+      return new Tally(
+          rows + piece.share(more.rows),
+          deletions + piece.share(more.deletions),
+          coveredBytes + piece.share(more.coveredBytes),
+          Math.min(sinceHour, more.sinceHour),
+          hasDeletions || more.hasDeletions);
+    }
+  }
+
+  /**
+   * What lets a run be moved to another file as it is.
+   *
+   * @param shift what is added to the offsets in its pointers
+   * @param salt what is added to a block's offset for its checksum
+   * @param checksum the CRC-32C of all its bytes. Runs of earlier releases have none.
+   */
+  public record Seal(long shift, long salt, long checksum) {
+    public static final long NO_CHECKSUM = -1;
+
+    /** That of a run in the file that it was written to. */
+    public static Seal in(RunFile file, long checksum) {
+      return new Seal(0, file.placeOf(0), checksum);
+    }
+
+    /** The run now begins so much later in its file. */
+    public Seal movedBy(long bytes) {
+      return new Seal(shift + bytes, salt - bytes, checksum);
+    }
+  }
+
+  public Run(
+      RunFile file,
+      long start,
+      long treeBytes,
+      int rootLength,
+      int idsLength,
+      Tally tally,
+      Seal seal) {
     this.file = file;
     this.start = start;
     this.treeBytes = treeBytes;
     this.rootLength = rootLength;
     this.idsLength = idsLength;
     this.tally = tally;
+    this.seal = seal;
   }
 
   public long bytes() {
     return treeBytes + idsLength;
-  }
-
-  public static long bytesOf(List<Run> runs) {
-    long bytes = 0;
-    for (Run run : runs) {
-      bytes += run.bytes();
-    }
-    return bytes;
-  }
-
-  /** About how much of it so many deletions hide, with gaps that cover so many bytes. */
-  public long hiddenBytes(long deletions, long coveredBytes) {
-    return deletions * (treeBytes / Math.max(1, tally.rows())) + coveredBytes;
   }
 
   public long end() {
@@ -113,17 +152,26 @@ public final class Run {
   }
 
   public Block storedRoot(BlockSource source) {
-    return source.read(this, start + treeBytes - rootLength, rootLength);
+    return source.read(this, start + treeBytes - rootLength, rootLength, 0);
   }
 
   public byte[] ids(BlockSource source) {
-    Block read = source.read(this, start + treeBytes, idsLength);
+    Block read = source.read(this, start + treeBytes, idsLength, 0);
     return Arrays.copyOfRange(read.bytes(), read.start(), read.end());
+  }
+
+  public Block child(Item pointer, BlockSource source) {
+    return source.read(this, offsetOf(pointer), pointer.childLength, pointer.childPlainLength);
+  }
+
+  /** Where in its file a child lies. */
+  public long offsetOf(Item pointer) {
+    return pointer.childOffset + seal.shift;
   }
 
   /** Whether a tree has an item for the key that follows the cut. That is then read. */
   public boolean find(Block top, KeyBound key, BlockSource source, Item into) {
-    for (Block block = top; ; block = source.read(this, into.childOffset, into.childLength)) {
+    for (Block block = top; ; block = child(into, source)) {
       if (!findIn(block, key, into)) {
         return false;
       } else if (into.kind != Item.CHILD) {
@@ -170,15 +218,27 @@ public final class Run {
   /** The block in bytes that were read from that offset. */
   public Block checked(long offset, byte[] bytes, int at, int length) {
     int end = at + length - CHECKSUM_BYTES;
-    if (Arena.getInt(bytes, end) != Checksums.placed(bytes, at, end - at, file.placeOf(offset))) {
+    if (Arena.getInt(bytes, end) != Checksums.placed(bytes, at, end - at, seal.salt + offset)) {
       throw new BadRead(
           this,
           offset,
           length,
           true,
           new IOException("the block at byte " + offset + " of " + file.name + " is damaged"),
-          reads -> new StreamReader(reads).read(this, offset, length));
+          reads -> new StreamReader(reads).read(this, offset, length, 0));
     }
     return new Block(bytes, at, end);
+  }
+
+  /** The block must have passed its checksum. */
+  public Block decompressed(Block stored, byte[] into, int at, int plainLength) {
+    try {
+      int length = stored.end() - stored.start();
+      Zstandard.decompress(stored.bytes(), stored.start(), length, into, at, plainLength);
+      return new Block(into, at, at + plainLength);
+    } catch (MalformedException wrong) {
+      throw new DiskStore.Failure(
+          true, new IOException(file.name + ": " + wrong.getMessage(), wrong));
+    }
   }
 }

@@ -2,13 +2,17 @@ package dev.understudy.state.runs.file;
 
 import dev.understudy.protocol.wire.Checksums;
 import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.state.compression.Compressor;
+import dev.understudy.state.compression.Zstandard;
 import dev.understudy.state.runs.block.BlockBuilder;
 import dev.understudy.state.runs.block.BlockCache;
 import dev.understudy.state.runs.block.Item;
 import dev.understudy.state.runs.block.KeyBound;
 import dev.understudy.state.runs.block.KeyFilter;
+import dev.understudy.state.runs.block.KeyRange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class RunBuilder {
   /** A page of rows, and about what a disk reads anyway. */
   private static final int ROW_BLOCK_BYTES = 4000;
+
+  /** Compressed, this is about such a page, and shrinks by more than two of half the size. */
+  private static final int COMPRESSED_BLOCK_BYTES = 8000;
 
   /** A group's last block is this full, so that one read brings a page of its newest rows. */
   private static final int LAST_BLOCK_BYTES = 5000;
@@ -41,11 +48,8 @@ public final class RunBuilder {
    */
   private static final int INLINE_DELETIONS = 3;
 
-  /** Gets the blocks as they are made. */
-  public @Nullable BlockCache cache;
-
-  /** Whether large groups' rows get filters too. A get that reaches the lowest run mostly hits. */
-  public boolean filtersRows;
+  /** It may change between runs. */
+  public Style style = Style.PLAIN_LOWEST;
 
   private final RunFile file;
   private final Encoder out;
@@ -55,6 +59,12 @@ public final class RunBuilder {
   private final Encoder groupBody = new Encoder(256);
   private final Encoder pointerBody = new Encoder(256);
   private final Item probe = new Item();
+  private final Encoder plain = new Encoder(0);
+  private final Compressor compressor = new Compressor();
+  private final CRC32C runChecksum = new CRC32C();
+  private final KeyBound lastGroup = new KeyBound();
+  private @Nullable KeyBound firstGroup;
+  private boolean hasDeletions;
 
   /** Where in the file the first byte of {@link #out} goes. */
   private long outAt;
@@ -62,6 +72,18 @@ public final class RunBuilder {
   private long runStart;
   private long rowCount;
   private Stage stage = Stage.LEADING;
+
+  /**
+   * How a run is written.
+   *
+   * @param isLowest whether it lies on nothing. Large groups' rows then get no filters, as a get
+   *     that reaches it mostly hits.
+   * @param compresses whether blocks of rows are compressed. Those that lead to them never are.
+   * @param cache gets the blocks that stay plain, as they are made
+   */
+  public record Style(boolean isLowest, boolean compresses, @Nullable BlockCache cache) {
+    public static final Style PLAIN_LOWEST = new Style(true, false, null);
+  }
 
   /** Where a group's next item goes. */
   private enum Stage {
@@ -106,7 +128,14 @@ public final class RunBuilder {
     block.add(Item.ROW, key, value, valueAt, valueLength);
   }
 
+  /** Adds the group of a partition's request ids to a shared run. */
+  public void addIds(byte[] prefix, byte[] ids) {
+    addRow(KeyRange.START, ids, 0, ids.length);
+    endGroup(KeyBound.before(prefix));
+  }
+
   private BlockBuilder blockFor(int kind, int size) {
+    hasDeletions |= kind != Item.ROW;
     rowCount += kind == Item.ROW ? 1 : 0;
     if (stage == Stage.LEADING) {
       if (size <= INLINE_BYTES && root.length() + size <= LEADING_BYTES) {
@@ -133,7 +162,18 @@ public final class RunBuilder {
           .roomFor(0, Item.size(key.length, groupBody.length()))
           .add(Item.ROW, key, groupBody.array(), 0, groupBody.length());
       root.clear();
+      lastGroup.set(key, true);
+      firstGroup = firstGroup == null ? key.copy() : firstGroup;
     }
+  }
+
+  /** From the present run's first group to its last, or null if it has none. */
+  public @Nullable KeyRange groupsOfRun() {
+    return firstGroup == null ? null : new KeyRange(firstGroup, lastGroup.copy());
+  }
+
+  public long runBytes() {
+    return position() - runStart;
   }
 
   /** Another run may follow. */
@@ -145,10 +185,29 @@ public final class RunBuilder {
     int idsAt = out.length();
     out.putShared(ids, 0, ids.length);
     int idsLength = endBlock(idsAt, runStart + treeBytes);
-    Run.Tally tally = new Run.Tally(rowCount, deletions, coveredBytes, sinceHour);
-    Run run = new Run(file, runStart, treeBytes, rootLength, idsLength, tally);
-    runStart = position();
-    rowCount = 0;
+    Run.Tally tally = new Run.Tally(rowCount, deletions, coveredBytes, sinceHour, hasDeletions);
+    Run.Seal seal = Run.Seal.in(file, runChecksum.getValue());
+    Run run = new Run(file, runStart, treeBytes, rootLength, idsLength, tally, seal);
+    beginRun();
+    return run;
+  }
+
+  /** Adds the next bytes of a run that another node has made. */
+  public void addMoved(byte[] bytes, int at, int length) {
+    out.putRaw(bytes, at, length);
+    runChecksum.update(bytes, at, length);
+  }
+
+  /** Returns that node's run as it lies here, or null if other bytes than its own have come. */
+  public @Nullable Run endMoved(Run sent) {
+    if (runBytes() != sent.bytes() || runChecksum.getValue() != sent.seal.checksum()) {
+      return null;
+    }
+    Run.Seal seal = sent.seal.movedBy(runStart - sent.start);
+    Run run =
+        new Run(file, runStart, sent.treeBytes, sent.rootLength, sent.idsLength, sent.tally, seal);
+    run.throughIndex = sent.throughIndex;
+    beginRun();
     return run;
   }
 
@@ -158,8 +217,16 @@ public final class RunBuilder {
     groups.levels.forEach(BlockBuilder::clear);
     rows.levels.forEach(BlockBuilder::clear);
     stage = Stage.LEADING;
+    beginRun();
+  }
+
+  private void beginRun() {
     runStart = position();
     rowCount = 0;
+    hasDeletions = false;
+    firstGroup = null;
+    lastGroup.set(KeyRange.START);
+    runChecksum.reset();
   }
 
   private long position() {
@@ -170,9 +237,27 @@ public final class RunBuilder {
     int start = out.length();
     long offset = position();
     block.sealInto(out, items);
+    BlockCache cache = style.cache;
     if (cache != null && position() - offset == out.length() - start) {
       cache.put(file, offset, out.array(), start, out.length() - start);
     }
+    return endBlock(start, offset);
+  }
+
+  /** As {@link #write}, but it writes nothing and returns 0 unless the block shrinks enough. */
+  private int writeCompressed(BlockBuilder block, int items) {
+    if (block.startOf(items) >= Encoder.SHARED_BYTES || compressor.passes(block.startOf(items))) {
+      return 0;
+    }
+    plain.clear();
+    block.sealInto(plain, items);
+    int length = compressor.compress(plain.array(), 0, plain.length());
+    if (length == 0) {
+      return 0;
+    }
+    int start = out.length();
+    long offset = position();
+    out.putRaw(compressor.made(), 0, length);
     return endBlock(start, offset);
   }
 
@@ -182,6 +267,7 @@ public final class RunBuilder {
    */
   private int endBlock(int start, long offset) {
     out.putInt(Checksums.placed(out, start, file.placeOf(offset)));
+    out.feed(runChecksum, start);
     return (int) (position() - offset);
   }
 
@@ -205,7 +291,7 @@ public final class RunBuilder {
         levels.add(new BlockBuilder());
       }
       BlockBuilder block = levels.get(level);
-      while (level == 0 && block.length() + size > blockBytes + lastBytes && block.count() > 0) {
+      while (level == 0 && block.length() + size > leafBytes() + lastBytes && block.count() > 0) {
         closeFirstLeaf(block);
       }
       if (level > 0 && block.length() + size > blockBytes && block.count() > 1) {
@@ -219,9 +305,17 @@ public final class RunBuilder {
       store(leaf, 0, leaf.count(), roomFor(1, 0));
     }
 
+    private int leafBytes() {
+      return compresses() && compressor.hasPaid() ? COMPRESSED_BLOCK_BYTES : blockBytes;
+    }
+
+    private boolean compresses() {
+      return this == rows && style.compresses;
+    }
+
     private void closeFirstLeaf(BlockBuilder leaves) {
-      boolean fits = leaves.length() <= blockBytes;
-      close(0, fits ? leaves.count() : Math.max(1, leaves.countBefore(blockBytes) - 1));
+      boolean fits = leaves.length() <= leafBytes();
+      close(0, fits ? leaves.count() : Math.max(1, leaves.countBefore(leafBytes()) - 1));
     }
 
     private void close(int level, int items) {
@@ -253,12 +347,19 @@ public final class RunBuilder {
     /** Writes a level's first items as a block, and gives the pointer to another. */
     private void store(BlockBuilder block, int level, int items, BlockBuilder parent) {
       long offset = position();
-      int length = write(block, items);
+      int compressedLength = level == 0 && compresses() ? writeCompressed(block, items) : 0;
+      int length = compressedLength > 0 ? compressedLength : write(block, items);
       long total = length + block.bytesBelow;
       probe.read(block.bytes(), block.startOf(items - 1));
       pointerBody.clear();
-      Item.bodyUpTo(probe.high, pointerBody).putVar(offset).putVar(length).putVar(total);
-      if (level == 0 && (this == groups || (filtersRows && parent != root))) {
+      Item.bodyUpTo(probe.high, pointerBody).putVar(offset);
+      if (compressedLength > 0) {
+        pointerBody.putVar(0).putVar(Zstandard.METHOD).putVar(length).putVar(plain.length());
+      } else {
+        pointerBody.putVar(length);
+      }
+      pointerBody.putVar(total);
+      if (level == 0 && (this == groups || (!style.isLowest && parent != root))) {
         byte[] filter = KeyFilter.of(block, items, probe);
         pointerBody.putRaw(filter, 0, filter.length);
       }

@@ -8,6 +8,8 @@ import dev.understudy.env.DiskFile;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.PartWriter;
+import java.nio.ByteBuffer;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A new file of runs. Its builder is used beside the loop, and never during a write. */
@@ -23,6 +25,7 @@ public final class RunOutput {
   private final Parity parity = new Parity();
   private @Nullable DiskFile opened;
   private @Nullable DiskFile openedParity;
+  private byte @Nullable [] nextParity;
   private long parityLength;
   private long syncedLength;
   private boolean closed;
@@ -39,6 +42,16 @@ public final class RunOutput {
     return builder.outputOffset() + builder.output().wholeLength() - syncedLength;
   }
 
+  /** Spares the loop the parity of the next write. Nothing may be added until that has ended. */
+  public void prepare() {
+    Encoder sums = new Encoder(0);
+    for (ByteBuffer part : builder.output().parts(0)) {
+      byte[] more = parity.add(PartWriter.atStart(part), part.remaining());
+      sums.putRaw(more, 0, more.length);
+    }
+    nextParity = sums.toBytes();
+  }
+
   /** Writes what the builder has made. It syncs when told to, or when much is unsynced. */
   public void write(boolean sync, Completion done) {
     catalog.whenItExists(orFail(() -> writeNow(sync, done), done));
@@ -51,8 +64,11 @@ public final class RunOutput {
     DiskFile target = opened == null ? env.disk().open(file.name, lane) : opened;
     opened = target;
     Encoder out = builder.output();
-    out.parts(0)
-        .forEach(part -> writeParity(parity.add(PartWriter.atStart(part), part.remaining())));
+    if (nextParity == null) {
+      prepare();
+    }
+    writeParity(Objects.requireNonNull(nextParity));
+    nextParity = null;
     Completion written =
         failure -> {
           builder.onWritten();
@@ -84,7 +100,7 @@ public final class RunOutput {
     writeParity(parity.end());
     if (openedParity != null) {
       // For a small file, this would double the syncs.
-      if (file.liveBytes >= UNSYNCED_BYTES) {
+      if (file.holds > 1 && file.length >= UNSYNCED_BYTES) {
         openedParity.sync(unused -> {});
       }
       openedParity.close();

@@ -96,7 +96,10 @@ public final class StoreOpening {
         bytes -> {
           StoreManifest kept = StoreManifest.decode(bytes, catalog::found);
           if (kept != null) {
-            kept.states().forEach(state -> state.runs().forEach(run -> run.file.isKept = true));
+            kept.states()
+                .forEach(
+                    state ->
+                        state.runs().pieces().forEach(piece -> piece.run().file.isKept = true));
           }
           goOn.run();
         },

@@ -4,9 +4,12 @@ import dev.understudy.env.BlockingReads;
 import dev.understudy.state.runs.block.Block;
 import dev.understudy.state.runs.block.BlockSource;
 import dev.understudy.state.runs.block.Item;
+import dev.understudy.state.runs.block.KeyRange;
 import dev.understudy.state.runs.block.StreamReader;
 import dev.understudy.state.runs.block.TreeCursor;
+import dev.understudy.state.runs.file.Piece;
 import dev.understudy.state.runs.file.Run;
+import dev.understudy.state.runs.file.RunList;
 import dev.understudy.state.runs.repair.Holes.Hole;
 import dev.understudy.state.runs.repair.Holes.Span;
 import java.util.ArrayDeque;
@@ -22,15 +25,17 @@ final class HoleSearch {
   private static final int MOST_HOLES = 256;
 
   private final BlockingReads reads;
-  private final ArrayDeque<Run> runs;
+  private final ArrayDeque<Piece> pieces;
   private final ArrayDeque<Child> unread = new ArrayDeque<>();
   private final List<Hole> found = new ArrayList<>();
+
   private boolean isHopeless;
 
-  private record Child(Run run, BlockSource source, long offset, int length, Hole keys) {}
+  private record Child(
+      Piece piece, BlockSource source, long offset, int length, int plainLength, Hole keys) {}
 
-  HoleSearch(List<Run> runs, BlockingReads reads) {
-    this.runs = new ArrayDeque<>(runs);
+  HoleSearch(RunList runs, BlockingReads reads) {
+    pieces = new ArrayDeque<>(runs.pieces());
     this.reads = reads;
   }
 
@@ -40,8 +45,8 @@ final class HoleSearch {
       if (!unread.isEmpty()) {
         left -= unread.element().length;
         read(unread.pop());
-      } else if (!runs.isEmpty()) {
-        readRoot(runs.remove());
+      } else if (!pieces.isEmpty()) {
+        readRoot(pieces.remove());
       } else {
         return true;
       }
@@ -54,10 +59,10 @@ final class HoleSearch {
     return isHopeless ? null : new Holes(found);
   }
 
-  private void readRoot(Run run) {
+  private void readRoot(Piece piece) {
     BlockSource source = new StreamReader(reads);
     try {
-      listChildren(run, source, run.root(source), null);
+      listChildren(piece, source, piece.run().root(source), null);
     } catch (BadRead lost) {
       isHopeless = true;
     }
@@ -66,23 +71,29 @@ final class HoleSearch {
   private void read(Child child) {
     try {
       listChildren(
-          child.run,
+          child.piece,
           child.source,
-          child.source.read(child.run, child.offset, child.length),
+          child.source.read(child.piece.run(), child.offset, child.length, child.plainLength),
           child.keys.rows() == null ? null : child.keys.groups());
     } catch (BadRead lost) {
       found.add(child.keys);
+
       isHopeless = found.size() > MOST_HOLES;
     }
   }
 
-  private void listChildren(Run run, BlockSource source, Block block, @Nullable Span group) {
+  private void listChildren(Piece piece, BlockSource source, Block block, @Nullable Span group) {
+    Run run = piece.run();
     for (TreeCursor at = new TreeCursor(run, source, block, false, null); at.valid; at.advance()) {
+      if (group == null && !piece.range().overlaps(new KeyRange(at.low, at.high))) {
+        continue;
+      }
       if (at.kind == Item.CHILD) {
         Hole keys = group == null ? new Hole(Span.of(at), null) : new Hole(group, Span.of(at));
-        unread.push(new Child(run, source, at.childOffset, at.childLength, keys));
+        unread.push(
+            new Child(piece, source, run.offsetOf(at), at.childLength, at.childPlainLength, keys));
       } else if (group == null) {
-        listChildren(run, source, Block.inside(at), Span.of(at));
+        listChildren(piece, source, Block.inside(at), Span.of(at));
       }
     }
   }

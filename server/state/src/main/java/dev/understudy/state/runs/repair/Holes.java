@@ -4,7 +4,10 @@ import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Records;
 import dev.understudy.state.runs.block.Item;
 import dev.understudy.state.runs.block.KeyBound;
+import dev.understudy.state.runs.block.KeyRange;
+import dev.understudy.state.runs.block.SharedKeys;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,18 @@ public record Holes(List<Hole> all) {
   record Span(byte[] low, boolean afterLow, byte[] high, boolean afterHigh) {
     static Span of(Item item) {
       return new Span(item.low.key(), item.low.after, item.high.key(), item.high.after);
+    }
+
+    KeyRange range() {
+      return new KeyRange(
+          new KeyBound().set(low, 0, low.length, afterLow),
+          new KeyBound().set(high, 0, high.length, afterHigh));
+    }
+
+    private Span map(UnaryOperator<KeyBound> change) {
+      KeyBound from = change.apply(range().from());
+      KeyBound to = change.apply(range().to());
+      return new Span(from.key(), from.after, to.key(), to.after);
     }
 
     private boolean covers(Item item) {
@@ -42,6 +57,24 @@ public record Holes(List<Hole> all) {
     private int compareEnd(KeyBound other) {
       return new KeyBound().set(high, 0, high.length, afterHigh).compareTo(other);
     }
+  }
+
+  /** Those of one partition, without its prefix, since another node may store it otherwise. */
+  Holes inside(byte[] prefix) {
+    return map(place -> SharedKeys.inside(prefix, place));
+  }
+
+  /** The reverse. */
+  public Holes under(byte[] prefix) {
+    return map(place -> SharedKeys.under(prefix, place));
+  }
+
+  private Holes map(UnaryOperator<KeyBound> change) {
+    return new Holes(
+        all.stream()
+            .map(hole -> new Hole(hole.groups.map(change), hole.rows))
+            .filter(hole -> !hole.groups.range().isEmpty())
+            .toList());
   }
 
   /** Whether all of an item is in a hole. Its group, as a whole, must not be. */

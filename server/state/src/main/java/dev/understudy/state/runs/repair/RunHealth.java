@@ -7,17 +7,19 @@ import dev.understudy.state.DiskStore;
 import dev.understudy.state.Stop;
 import dev.understudy.state.runs.RunEngine;
 import dev.understudy.state.runs.RunState;
+import dev.understudy.state.runs.Shard;
+import dev.understudy.state.runs.block.SharedKeys;
 import dev.understudy.state.runs.file.Parity;
-import dev.understudy.state.runs.file.Run;
 import dev.understudy.state.runs.file.RunFile;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes every failed read of one partition's runs, whoever made it, and tries each bad place again
+ * Takes every failed read of one shard's runs, whoever made it, and tries each bad place again
  * until it reads, its file's {@link Parity} has restored it, or its run is gone. It is for the
  * loop.
  */
@@ -37,7 +39,7 @@ public final class RunHealth {
   private static final long PEER_NANOS = 3 * PAUSE_NANOS;
 
   private final RunEngine engine;
-  private final RunState state;
+  private final Shard shard;
   private final List<Flaw> flaws = new ArrayList<>(0);
   private @Nullable Stop stop;
 
@@ -52,6 +54,10 @@ public final class RunHealth {
   private static final class Flaw {
     final BadRead read;
     final String reason;
+
+    /** Those that are known to need it. */
+    final BitSet partitions = new BitSet(0);
+
     int tries;
 
     Flaw(BadRead read, String reason) {
@@ -66,13 +72,24 @@ public final class RunHealth {
     }
   }
 
-  public RunHealth(RunEngine engine, RunState state) {
+  public RunHealth(RunEngine engine, Shard shard) {
     this.engine = engine;
-    this.state = state;
+    this.shard = shard;
   }
 
+  /** The worst of any partition. */
   public @Nullable Stop stop() {
     return stop;
+  }
+
+  public @Nullable Stop stopOf(int partition) {
+    return stop == null
+        ? null
+        : worstOf(flaws.stream().filter(flaw -> flaw.partitions.get(partition)));
+  }
+
+  private static @Nullable Stop worstOf(Stream<Flaw> some) {
+    return some.map(Flaw::stop).max(Comparator.comparing(Stop::extent)).orElse(null);
   }
 
   /**
@@ -101,26 +118,49 @@ public final class RunHealth {
   public void onFailed(String reader, DiskStore.Failure failure) {
     String reason = "a read for " + reader + " failed: " + failure.getMessage();
     if (!(failure instanceof BadRead read)) {
-      state.onDamaged(reason);
-    } else if (!state.uses(read.run)) {
+      shard.onDamaged(reason);
+    } else if (!shard.uses(read.run)) {
       read.run.isBeyondMending = true;
-    } else if (!read.run.isFlawed) {
-      read.run.isFlawed = true;
-      Flaw flaw = new Flaw(read, reason);
-      flaws.add(flaw);
-      engine.host.env().schedule(PAUSE_NANOS, () -> tryAgain(flaw));
+    } else {
+      Flaw flaw = flawOf(read, reason);
+      for (RunState member : shard.members()) {
+        if (!shard.isShared || read.groups.overlaps(SharedKeys.rangeOf(member.partition))) {
+          flaw.partitions.set(member.partition);
+        }
+      }
       review();
     }
   }
 
+  /** A lone partition has one for a run, since all of that is mended or replaced together. */
+  private Flaw flawOf(BadRead read, String reason) {
+    for (Flaw known : flaws) {
+      if (known.read.run == read.run && (!shard.isShared || known.read.offset == read.offset)) {
+        return known;
+      }
+    }
+    read.run.isFlawed = true;
+    Flaw flaw = new Flaw(read, reason);
+    flaws.add(flaw);
+    engine.host.env().schedule(PAUSE_NANOS, () -> tryAgain(flaw));
+    return flaw;
+  }
+
+  private boolean isNeeded(Flaw flaw) {
+    return shard.needs(flaw.read)
+        && shard.members().stream().anyMatch(member -> flaw.partitions.get(member.partition));
+  }
+
   private void tryAgain(Flaw flaw) {
-    if (!state.needs(flaw.read)) {
+    if (!flaws.contains(flaw)) {
+      return;
+    } else if (!isNeeded(flaw)) {
       forget(flaw);
       return;
     }
     Environment env = engine.host.env();
     BlockingReads reads = env.disk().blockingReads();
-    List<Run> held = List.of(flaw.read.run);
+    RunFile held = flaw.read.run.file;
     engine.catalog.hold(held);
     boolean mends = flaw.stop().lasts();
     env.offloadRead(
@@ -133,7 +173,7 @@ public final class RunHealth {
           if (takesAny(flaw.read.run.file, attempt.restored)) {
             tryAgain(flaw);
           } else if (attempt.persists) {
-            // The first may have raced with another partition's, which restored the same sector.
+            // The first may have raced with another shard's, which restored the same sector.
             flaw.read.run.isBeyondMending = mends && flaw.tries > 0;
             flaw.tries++;
 
@@ -162,31 +202,41 @@ public final class RunHealth {
     }
     if (took) {
       file.isDoomed = true;
-      engine.states().forEach(engine.merger::consider);
+      engine.shards().forEach(engine.merger::consider);
     }
     return took;
   }
 
-  void onRunsReplaced() {
-    List.copyOf(flaws).stream().filter(flaw -> !state.needs(flaw.read)).forEach(this::forget);
+  /** That partition has no rows in any bad place, or has none any more. */
+  void onMended(RunState member) {
+    flaws.stream()
+        .filter(flaw -> shard.isShared)
+        .forEach(flaw -> flaw.partitions.clear(member.partition));
+    onRunsReplaced();
+    member.endPause();
+    review();
+  }
+
+  public void onRunsReplaced() {
+    List.copyOf(flaws).stream().filter(flaw -> !isNeeded(flaw)).forEach(this::forget);
   }
 
   private void forget(Flaw flaw) {
-    flaw.read.run.isBeyondMending = false;
-    flaw.read.run.isFlawed = false;
     flaws.remove(flaw);
-    state.endPause();
+    if (flaws.stream().noneMatch(other -> other.read.run == flaw.read.run)) {
+      flaw.read.run.isBeyondMending = false;
+      flaw.read.run.isFlawed = false;
+    }
+    shard.members().forEach(RunState::endPause);
 
     review();
   }
 
   private void review() {
     mostTries = flaws.stream().mapToInt(flaw -> flaw.tries).max().orElse(0);
-    Stop worst =
-        flaws.stream().map(Flaw::stop).max(Comparator.comparing(Stop::extent)).orElse(null);
-    if (!Objects.equals(worst, stop) && !state.isClosed()) {
-      stop = worst;
-      state.onHealthChanged();
+    if (!shard.isClosed()) {
+      stop = worstOf(flaws.stream());
+      shard.onHealthChanged();
     }
   }
 }

@@ -10,10 +10,17 @@ import dev.understudy.state.machine.Position;
 import dev.understudy.state.runs.RunEngine;
 import dev.understudy.state.runs.RunImport;
 import dev.understudy.state.runs.RunState;
-import dev.understudy.state.runs.compaction.Rewrite;
+import dev.understudy.state.runs.Shard;
+import dev.understudy.state.runs.block.KeyRange;
+import dev.understudy.state.runs.compaction.PieceRewrite;
 import dev.understudy.state.runs.compaction.RewriteWriter;
+import dev.understudy.state.runs.file.Piece;
 import dev.understudy.state.runs.file.Run;
+import dev.understudy.state.runs.file.RunBuilder;
+import dev.understudy.state.runs.file.RunList;
+import dev.understudy.state.runs.file.Tier;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -21,10 +28,10 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt to replace a flawed run, and those under it, with one run that has another replica's
- * rows in its {@link Holes}. That replica may be damaged elsewhere. It may also be behind, as long
- * as it has all that the flawed run had, since the layers above hold every later change. It is for
- * the loop. See journal/mending-from-a-damaged-peer.md.
+ * One attempt to replace what a flawed tier and those under it have of one partition with a piece
+ * that has another replica's rows in its {@link Holes}. That replica may be damaged elsewhere. It
+ * may also be behind, as long as it has all that the flawed run had, since the layers above hold
+ * every later change. It is for the loop. See journal/mending-from-a-damaged-peer.md.
  */
 public final class RunRepair implements Snapshots {
   private static final long LOOK_NANOS = 500_000_000;
@@ -34,30 +41,27 @@ public final class RunRepair implements Snapshots {
 
   private final RunEngine engine;
   private final Environment env;
-  private final RunState state;
-  private final List<Run> runs;
-  private final Donors donors;
+  private final Shard shard;
+  private final RunList runs;
   private final Copies copies;
-  private @Nullable Holes holes;
+  private @Nullable Loss loss;
   private @Nullable Patch patch;
   private long progressNanos;
 
   /** Whether another thread reads the runs. */
   private boolean isAtWork;
 
-  private record Patch(Run rows, long index) {}
+  /** The holes may be in other partitions too. Each of those gets an attempt of its own. */
+  private record Loss(RunState state, Donors donors, Holes holes) {}
 
-  /** The runs are the state's lowest, and the first is flawed. */
+  private record Patch(Tier rows, long index) {}
+
+  /** The tiers are the shard's lowest, and the first is flawed. */
   public RunRepair(
-      RunEngine engine,
-      RunState state,
-      List<Run> runs,
-      Donors donors,
-      Function<Snapshots, Copies> fetcher) {
+      RunEngine engine, Shard shard, List<Tier> tiers, Function<Snapshots, Copies> fetcher) {
     this.engine = engine;
-    this.state = state;
-    this.runs = runs;
-    this.donors = donors;
+    this.shard = shard;
+    runs = new RunList(tiers);
     env = engine.host.env();
     copies = fetcher.apply(this);
   }
@@ -78,16 +82,36 @@ public final class RunRepair implements Snapshots {
             return;
           }
           isAtWork = false;
-          holes = hasEnded ? search.result() : null;
-          if (holes != null && !holes.all().isEmpty()) {
-            long minIndex = runs.get(0).throughIndex;
-            copies.receive(state.partition, minIndex, donors.addresses(), true, () -> {});
+          Holes holes = hasEnded && isWanted() ? search.result() : null;
+          if (holes != null) {
+            shard.members().forEach(member -> consider(member, holes));
           }
         });
   }
 
+  private void consider(RunState state, Holes holes) {
+    Donors donors = state.donors();
+    if (loss != null || donors == null || state.flaw() == null) {
+      return;
+    }
+    if (!holes.inside(shard.stored().prefixOf(state.partition)).all().isEmpty()) {
+      loss = new Loss(state, donors, holes);
+      // A shared run does not say how far each of its partitions goes.
+      long minIndex =
+          shard.isShared ? state.storedPosition().index() : runs.tiers.get(0).throughIndex();
+      copies.receive(state.partition, minIndex, donors.addresses(), true, () -> {});
+    } else if (shard.isShared
+        && runs.tiers.size()
+            == shard.runs().tiers.stream()
+                .dropWhile(tier -> !tier.hasAny(run -> run.isFlawed))
+                .count()) {
+      // Every flawed run has been searched.
+      shard.health.onMended(state);
+    }
+  }
+
   private boolean isWanted() {
-    return runs.equals(state.runsToMend());
+    return runs.tiers.equals(shard.tiersToMend());
   }
 
   private void look() {
@@ -95,25 +119,29 @@ public final class RunRepair implements Snapshots {
       progressNanos = env.nanos();
     }
     if (!isAtWork && (!isWanted() || env.nanos() - progressNanos > PATIENCE_NANOS)) {
-      copies.cancel(state.partition);
+      if (loss != null) {
+        copies.cancel(loss.state.partition);
+      }
       dropPatch();
       engine.catalog.release(runs);
-      state.onMendingEnded();
+      shard.onMendingEnded();
       return;
     } else if (!isAtWork && patch != null) {
-      use(patch);
+      use(Objects.requireNonNull(loss), patch);
     }
     env.schedule(LOOK_NANOS, this::look);
   }
 
   @Override
   public byte[] wantedPart(int partition) {
-    return Holes.CODEC.toBytes(Objects.requireNonNull(holes));
+    return Holes.CODEC.toBytes(
+        Objects.requireNonNull(loss).holes.inside(shard.stored().prefixOf(partition)));
   }
 
   @Override
   public boolean hasRoomFor(long bytes) {
-    return Run.bytesOf(runs) <= engine.spaceReclaimer.conditions().roomBytes();
+    return (shard.isShared ? shard.bytesOfEach() : runs.bytes)
+        <= engine.spaceReclaimer.conditions().roomBytes();
   }
 
   @Override
@@ -128,57 +156,76 @@ public final class RunRepair implements Snapshots {
         engine,
         partition,
         position,
-        (from, made, done) -> onFetched(from, position, made.runs().get(0), done));
+        shard.isShared,
+        (from, made, done) -> onFetched(from, position, made.runs(), done));
   }
 
-  private void onFetched(RunImport from, Position position, Run rows, Completion done) {
-    if (!donors.isOfThisHistory().test(position)) {
+  private void onFetched(RunImport from, Position position, RunList rows, Completion done) {
+    if (!Objects.requireNonNull(loss).donors.isOfThisHistory().test(position)) {
       done.onComplete(new IOException("its state may have writes that were given up"));
       return;
     }
-    engine.catalog.hold(List.of(rows));
-    patch = new Patch(rows, position.index());
+    engine.catalog.hold(rows);
+    patch = new Patch(rows.lowest(), position.index());
     from.abandon();
     done.onComplete(null);
   }
 
-  private void use(Patch fetched) {
-    if (state.stored().position().index() < fetched.index) {
+  private void use(Loss lost, Patch fetched) {
+    if (lost.state.storedPosition().index() < fetched.index) {
       // A restart would otherwise find rows that are ahead of their state.
-      state.checkpoint();
+      lost.state.checkpoint();
     } else if (!engine.isMending
         && hasRoomFor(0)
-        && runs.stream().noneMatch(run -> run.isMerging)) {
-      Rewrite rewrite =
-          Rewrite.patching(state, runs, Objects.requireNonNull(holes), fetched.rows, engine.hour());
+        && runs.tiers.stream().noneMatch(tier -> tier.hasAny(run -> run.isMerging))) {
+      KeyRange range = shard.stored().around(lost.state.partition);
+      Run rows = fetched.rows.pieces.get(0).run();
+      // Only the newest ids count, and others may be damaged.
+      Run withIds = runs.withIds() == shard.runs().withIds() ? runs.withIds() : rows;
+      PieceRewrite rewrite =
+          new PieceRewrite(
+                  shard,
+                  runs.under(fetched.rows),
+                  range,
+                  Long.MAX_VALUE,
+                  RunBuilder.Style.PLAIN_LOWEST,
+                  engine.hour())
+              .only(
+                  (run, group, item) -> run == rows || !lost.holes.cover(group, item),
+                  shard.isShared ? null : withIds);
       setWriting(true);
       new RewriteWriter(env, engine.catalog, Lane.BULK, () -> true)
-          .write(List.of(rewrite), failure -> onWritten(rewrite, failure));
+          .write(List.of(rewrite), failure -> onWritten(lost.state, range, rewrite.made, failure));
     }
   }
 
   private void setWriting(boolean isWriting) {
     isAtWork = isWriting;
     engine.isMending = isWriting;
-    runs.forEach(run -> run.isMerging = isWriting);
+    runs.pieces().forEach(piece -> piece.run().isMerging = isWriting);
   }
 
-  private void onWritten(Rewrite rewrite, @Nullable IOException failure) {
+  private void onWritten(
+      RunState state, KeyRange range, @Nullable Piece made, @Nullable IOException failure) {
     setWriting(false);
     dropPatch();
-    if (failure == null && rewrite.made != null && !state.isClosed()) {
+    if (failure == null && made != null && !state.isClosed() && shard.has(runs.tiers)) {
       env.log(
           Environment.Level.WARN,
           "Partition " + state.partition + " has got its damaged rows back from another replica.");
-      state.onMerged(runs, rewrite.made);
-      state.health.onRunsReplaced();
+      made.run().throughIndex = runs.tiers.get(0).throughIndex();
+      List<Tier> left = new ArrayList<>();
+      runs.tiers.forEach(tier -> left.add(tier.without(range, shard.stored()::estimatedBytes)));
+      left.add(left.remove(left.size() - 1).with(made));
+      shard.onMerged(runs.tiers, left, made.bytes());
+      shard.health.onMended(state);
     }
-    engine.merger.consider(state);
+    engine.merger.consider(shard);
   }
 
   private void dropPatch() {
     if (patch != null) {
-      engine.catalog.release(List.of(patch.rows));
+      engine.catalog.release(new RunList(List.of(patch.rows)));
       patch = null;
     }
   }

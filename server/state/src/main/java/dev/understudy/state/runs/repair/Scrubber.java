@@ -5,9 +5,14 @@ import dev.understudy.env.Environment;
 import dev.understudy.state.engine.ScrubPace;
 import dev.understudy.state.runs.GroupWalk;
 import dev.understudy.state.runs.RunEngine;
-import dev.understudy.state.runs.RunState;
+import dev.understudy.state.runs.Shard;
+import dev.understudy.state.runs.TierWalk;
+import dev.understudy.state.runs.block.KeyRange;
 import dev.understudy.state.runs.block.StreamReader;
+import dev.understudy.state.runs.file.Piece;
 import dev.understudy.state.runs.file.Run;
+import dev.understudy.state.runs.file.RunList;
+import dev.understudy.state.runs.file.Tier;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -21,7 +26,7 @@ public final class Scrubber {
 
   private final RunEngine engine;
   private final Environment env;
-  private final ArrayDeque<RunState> states = new ArrayDeque<>();
+  private final ArrayDeque<Shard> shards = new ArrayDeque<>();
   private final ArrayDeque<Check> checks = new ArrayDeque<>();
 
   public Scrubber(RunEngine engine) {
@@ -34,19 +39,21 @@ public final class Scrubber {
   }
 
   private void beginPass() {
-    states.addAll(ScrubPace.pass(engine.states(), env));
+    shards.addAll(ScrubPace.pass(engine.shards(), env));
     step();
   }
 
   private void step() {
-    if (checks.isEmpty() && !states.isEmpty()) {
-      RunState state = states.remove();
-      state.stored().runs().forEach(run -> checks.addFirst(new Check(state, run)));
+    if (checks.isEmpty() && !shards.isEmpty()) {
+      Shard shard = shards.remove();
+      shard.runs().pieces().forEach(piece -> checks.addFirst(new Check(shard, piece)));
     }
-    checks.removeIf(check -> !check.isWanted());
+    while (!checks.isEmpty() && !checks.element().isWanted()) {
+      checks.remove();
+    }
     if (!checks.isEmpty()) {
       checks.element().advance();
-    } else if (states.isEmpty()) {
+    } else if (shards.isEmpty()) {
       env.schedule(ScrubPace.REST_NANOS, this::beginPass);
     } else {
       restAfter(0);
@@ -54,12 +61,13 @@ public final class Scrubber {
   }
 
   private void restAfter(long readBytes) {
-    env.schedule(ScrubPace.nanosAfter(readBytes, engine.spaceReclaimer.storeBytes()), this::step);
+    env.schedule(ScrubPace.nanosAfter(readBytes, engine.catalog.storeBytes()), this::step);
   }
 
-  /** The way through one run. */
+  /** The way through one piece. */
   private final class Check {
-    private final RunState state;
+    private final Shard shard;
+    private final Piece piece;
     private final Run run;
     private final BlockingReads disk = env.disk().blockingReads();
     private @Nullable GroupWalk walk;
@@ -67,35 +75,35 @@ public final class Scrubber {
     private boolean isOver;
     private long stepBytes;
 
-    Check(RunState state, Run run) {
-      this.state = state;
-      this.run = run;
+    Check(Shard shard, Piece piece) {
+      this.shard = shard;
+      this.piece = piece;
+      run = piece.run();
     }
 
     boolean isWanted() {
-      return !isOver && !run.isFlawed && state.uses(run);
+      return !isOver && !run.isFlawed && shard.uses(run);
     }
 
     void advance() {
-      engine.catalog.hold(List.of(run));
-      boolean withIds = state.stored().runs().get(0) == run;
+      engine.catalog.hold(run.file);
+      boolean withIds = !shard.isShared && shard.runs().withIds() == run;
       env.offloadRead(() -> readSome(withIds), this::onRead);
     }
 
     private long readSome(boolean withIds) {
       stepBytes = 0;
       try {
-        GroupWalk through =
-            walk == null ? new GroupWalk(List.of(), List.of(run), this::read) : walk;
+        GroupWalk through = walk == null ? newWalk() : walk;
         walk = through;
         while (!isOver && stepBytes < ScrubPace.STEP_BYTES) {
           isOver = !through.items().next() && !through.nextGroup();
         }
         if (isOver) {
           // The walk may have had the root from the heap.
-          run.storedRoot(new StreamReader(this::read));
+          run.storedRoot(new StreamReader(this::read, 0));
           if (withIds) {
-            through.storedIds(0);
+            run.ids(new StreamReader(this::read, 0));
           }
         }
       } catch (BadRead bad) {
@@ -105,6 +113,11 @@ public final class Scrubber {
       return stepBytes;
     }
 
+    private GroupWalk newWalk() {
+      RunList alone = new RunList(List.of(new Tier(List.of(piece))));
+      return new GroupWalk(TierWalk.through(alone, KeyRange.ALL, this::read, null));
+    }
+
     private int read(String name, long position, byte[] into, int offset, int length)
         throws IOException {
       stepBytes += length;
@@ -112,9 +125,9 @@ public final class Scrubber {
     }
 
     private void onRead(long readBytes) {
-      engine.catalog.release(List.of(run));
+      engine.catalog.release(run.file);
       if (failure != null) {
-        state.health.onFailed("a check of cold rows", failure);
+        shard.health.onFailed("a check of cold rows", failure);
       }
       restAfter(readBytes);
     }
