@@ -1,5 +1,6 @@
 package dev.understudy.cli.backup;
 
+import org.jspecify.annotations.Nullable;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.process.support.Blocks;
 import dev.understudy.runtime.disk.DurableFiles;
@@ -15,11 +16,17 @@ import java.util.Set;
 
 /** An archive that is open for appending, with the file that tells its end. */
 final class ArchiveFile implements AutoCloseable {
+  private static final int WRITE_BYTES = 256 << 10;
+
   private final Path path;
   private final Path endFile;
   private final FileChannel channel;
   private final OutputStream out;
   private final Object identity;
+  private final ByteArrayOutputStream unwritten = new ByteArrayOutputStream();
+
+  /** What follows a write that has failed would be at the wrong place. */
+  private @Nullable IOException failure;
 
   /** Drops what follows that end. */
   ArchiveFile(BackupDirectory directory, BackupManifest backup, Archive.End end)
@@ -38,13 +45,31 @@ final class ArchiveFile implements AutoCloseable {
   }
 
   /** Returns the bytes that it takes. */
-  int append(byte[] block) throws IOException {
-    Blocks.append(out, block, block.length);
+  synchronized int append(byte[] block) throws IOException {
+    Blocks.append(unwritten, block, block.length);
+    if (unwritten.size() >= WRITE_BYTES) {
+      write();
+    }
     return Blocks.HEADER_BYTES + block.length;
+  }
+
+  private synchronized void write() throws IOException {
+    try {
+      if (failure == null) {
+        unwritten.writeTo(out);
+      }
+    } catch (IOException failed) {
+      failure = failed;
+    }
+    unwritten.reset();
+    if (failure != null) {
+      throw failure;
+    }
   }
 
   /** A file that was moved or deleted would go on taking blocks, which no restore could find. */
   void sync(Archive.End end) throws IOException {
+    write();
     channel.force(true);
     if (!DurableFiles.exists(path)
         || !identity.equals(Files.getAttribute(path, "fileKey"))

@@ -1,5 +1,6 @@
 package dev.understudy.cli.backup;
 
+import dev.understudy.state.machine.RestoreStep.Standing;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.ProgressLine;
 import dev.understudy.env.Address;
@@ -153,16 +154,15 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
       if (unsaved.contains(partition)) {
         gaps.add(new Gap(partition, starts.get(partition)));
         continue;
-      } else if (earlier != null) {
-        relyOn(partition, earlier.lastLeg(partition).saved.position());
       }
       env.execute(() -> tail.accept(starts.get(partition), partition));
     }
     syncing = Waiting.inBackground("archive-sync", this::keepSyncing);
   }
 
-  private void relyOn(int partition, Position position) {
-    savedFiles.put(partition, directory.file(partition, position).path());
+  /** Its entries of that partition follow this state, which must stay. */
+  void relyOn(SnapshotFile state) {
+    savedFiles.put(state.partition(), state.path());
   }
 
   /** Comes once the backup is whole. It lets the end of a resumed archive move on. */
@@ -172,8 +172,10 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
   }
 
   /** Takes the position at which a partition was saved, which its entries must pass through. */
-  void onSaved(int partition, Position position) {
-    relyOn(partition, position);
+  void onSaved(SnapshotFile state) {
+    relyOn(state);
+    int partition = state.partition();
+    Position position = state.position();
     env.execute(
         () -> {
           saved.put(partition, position);
@@ -182,8 +184,9 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
   }
 
   /** Begins a new leg from a state that is synced, and that was saved before it was traced. */
-  void onSavedAgain(int partition, BackupManifest.Part part, LogMessage.Traced traced) {
-    relyOn(partition, part.position());
+  void onSavedAgain(SnapshotFile state, BackupManifest.Part part, LogMessage.Traced traced) {
+    relyOn(state);
+    int partition = state.partition();
     env.execute(
         () -> {
           write(
@@ -271,12 +274,7 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
   void await(Duration lasting) {
     long beganNanos = System.nanoTime();
     keepUpUntil(() -> System.nanoTime() - beganNanos >= lasting.toNanos());
-    List<Position> ends =
-        new PartitionSweep(partitions.count)
-            .run(
-                "asking the primaries",
-                PartitionSweep.QUESTIONS_AT_ONCE,
-                at -> partitions.standing(at).position());
+    List<Position> ends = partitions.standings(partitions.all()).stream().map(Standing::position).toList();
     keepUpUntil(() -> env.call(() -> hasReached(ends)).join());
     // The first word of each partition may answer a poll from before now.
     for (int round = 0; round < 2; round++) {
@@ -352,7 +350,7 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
   }
 
   private void sync(boolean looksForAll) throws IOException {
-    for (Path each : looksForAll ? savedFiles.values() : List.<Path>of()) {
+    for (Path each : looksForAll ? Set.copyOf(savedFiles.values()) : Set.<Path>of()) {
       if (!DurableFiles.exists(each)) {
         throw new Failure(each + " is missing");
       }

@@ -1,5 +1,6 @@
 package dev.understudy.cli.backup;
 
+import java.util.Collection;
 import dev.understudy.runtime.disk.DurableFiles;
 import dev.understudy.state.machine.Position;
 import java.io.IOException;
@@ -57,7 +58,7 @@ record BackupDirectory(Path path) {
     try (Stream<Path> all = Files.list(path)) {
       for (Path file : all.filter(each -> !wanted.contains(each)).toList()) {
         String name = file.getFileName().toString();
-        if (SNAPSHOT.matcher(name).matches() || name.matches("log-[0-9]+\\.archive(-end)?")) {
+        if (SNAPSHOT.matcher(name).matches() || name.matches(Packs.NAME) || name.matches("log-[0-9]+\\.archive(-end)?")) {
           Files.delete(file);
         }
       }
@@ -98,9 +99,20 @@ record BackupDirectory(Path path) {
               new Position(
                   Long.parseLong(name.group(2)), Long.parseUnsignedLong(name.group(3), 16));
           files.add(new SnapshotFile(each, Integer.parseInt(name.group(1)), position));
+        } else if (each.getFileName().toString().matches(Packs.NAME)) {
+          files.addAll(statesIn(each));
         }
       }
     }
     return files;
+  }
+
+  private static Collection<SnapshotFile> statesIn(Path pack) throws IOException {
+    try {
+      return Packs.read(pack).values();
+    } catch (SnapshotFile.Damaged damaged) {
+      System.err.println(damaged.getMessage() + ". Its partitions are fetched again.");
+      return List.of();
+    }
   }
 }

@@ -1,5 +1,7 @@
 package dev.understudy.cli.backup;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Objects;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.understudy.process.support.Json;
 import dev.understudy.state.machine.Position;
@@ -17,11 +19,27 @@ import java.util.List;
  * @param schema the service's, encoded
  * @param parts one for each partition, in their order
  * @param starts the position after which each partition is archived, or none without an archive
+ * @param packs the names of the files that several partitions share
  */
 record BackupManifest(
-    String cluster, String began, byte[] schema, List<Part> parts, List<Position> starts) {
+    String cluster, String began, byte[] schema, List<Part> parts, List<Position> starts,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> packs) {
   /** It also fixes how {@link Steps} cuts a file, on which a resumed restore relies. */
   private static final int FORMAT = 4;
+
+  private static final int FORMAT_WITH_PACKS = 5;
+
+  BackupManifest {
+    packs = Objects.requireNonNullElse(packs, List.of());
+    if (!packs.stream().allMatch(name -> name.matches(Packs.NAME))) {
+      throw new IllegalArgumentException("no pack has one of the names " + packs);
+    }
+  }
+
+  BackupManifest(
+      String cluster, String began, byte[] schema, List<Part> parts, List<Position> starts) {
+    this(cluster, began, schema, parts, starts, List.of());
+  }
 
   /**
    * A partition's file. The size and the checksum are 0 and empty while the backup is under way.
@@ -32,9 +50,9 @@ record BackupManifest(
 
   static BackupManifest read(Path file) throws IOException {
     JsonNode format = formatOf(file);
-    if (format.asInt() > FORMAT) {
+    if (format.asInt() > FORMAT_WITH_PACKS) {
       throw new IllegalArgumentException(
-          file + " has format " + format + ", and this build reads formats up to " + FORMAT);
+          file + " has format " + format + ", and this build reads formats up to " + FORMAT_WITH_PACKS);
     }
     Sealed sealed = Json.read(file, Sealed.class);
     if (sealed.format < 1
@@ -54,7 +72,7 @@ record BackupManifest(
   }
 
   void write(Path file) throws IOException {
-    Json.write(file, new Sealed(FORMAT, checksum(), this), BackupDirectory.PRIVATE);
+    Json.write(file, new Sealed(packs.isEmpty() ? FORMAT : FORMAT_WITH_PACKS, checksum(), this), BackupDirectory.PRIVATE);
   }
 
   /** Tells this backup from others, and is never 0. */

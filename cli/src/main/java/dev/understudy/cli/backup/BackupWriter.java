@@ -1,5 +1,10 @@
 package dev.understudy.cli.backup;
 
+import java.util.function.IntFunction;
+import java.util.function.Consumer;
+import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.Optional;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.runtime.disk.DurableFiles;
 import dev.understudy.service.schema.Schema;
@@ -42,6 +47,8 @@ public final class BackupWriter {
    */
   public record Report(
       String cluster, String began, String through, int partitions, int kept, long bytes) {}
+
+  private record Saved(SnapshotFile file, BackupManifest.Part part) {}
 
   public BackupWriter(Partitions partitions, Path directory, int atOnce) {
     this.partitions = partitions;
@@ -88,9 +95,13 @@ public final class BackupWriter {
       }
       directory.unshare(directory.archive(backup));
       Archive earlier = new Archive(directory, backup);
+      Packs packs = new Packs(directory, backup, false);
+      Set<Integer> unsaved = unsavedIn(earlier, packs);
       try (Archiver archiver =
-          new Archiver(
-              partitions, directory, backup, earlier, unsavedIn(earlier), menderWith(fetcher))) {
+          new Archiver(partitions, directory, backup, earlier, unsaved, menderWith(fetcher))) {
+        IntStream.range(0, partitions.count)
+            .filter(at -> !unsaved.contains(at))
+            .forEach(at -> archiver.relyOn(packs.fileOf(at, earlier.lastLeg(at).saved)));
         askForEnds();
         return goOnArchiving(backup, archiver, lasting);
       } finally {
@@ -112,12 +123,12 @@ public final class BackupWriter {
   }
 
   /** The partitions whose last saved state is missing or damaged. */
-  private Set<Integer> unsavedIn(Archive archive) {
+  private Set<Integer> unsavedIn(Archive archive, Packs packs) {
     List<Boolean> intact =
         sweep.run(
             "checking the backup",
             PartitionSweep.QUESTIONS_AT_ONCE,
-            at -> isIntact(at, archive.lastLeg(at).saved));
+            at -> isIntact(at, archive.lastLeg(at).saved, packs));
     kept.set(Collections.frequency(intact, true));
     return IntStream.range(0, intact.size())
         .filter(at -> !intact.get(at))
@@ -125,8 +136,8 @@ public final class BackupWriter {
         .collect(Collectors.toSet());
   }
 
-  private boolean isIntact(int partition, BackupManifest.Part listed) throws IOException {
-    SnapshotFile file = directory.file(partition, listed.position());
+  private boolean isIntact(int partition, BackupManifest.Part listed, Packs packs) throws IOException {
+    SnapshotFile file = packs.fileOf(partition, listed);
     SnapshotFile.Contents contents = contentsOf(file);
     boolean isIntact = contents != null && contents.part().equals(listed);
     if (!isIntact) {
@@ -158,29 +169,46 @@ public final class BackupWriter {
       System.err.printf(
           "The archive has fallen behind the logs of %d partitions, which are saved again.%n",
           gaps.size());
-      new PartitionSweep(gaps.size())
-          .run("saving again", atOnce, at -> saveAgain(fetcher, gaps.get(at), archiver));
+      List<LogMessage.Reached> lasts =
+          gaps.stream().map(gap -> new LogMessage.Reached(gap.partition(), gap.last())).toList();
+      Map<Integer, Position> lastOf =
+          gaps.stream().collect(Collectors.toMap(Archiver.Gap::partition, Archiver.Gap::last));
+      requireHeld(lasts);
+      List<Integer> behind = gaps.stream().map(Archiver.Gap::partition).toList();
+      IntFunction<Position> ends = partitions.servedEnds(behind);
+      fetcher.fetchAll(
+          "saving again",
+          behind,
+          ends,
+          Fetcher.Guard.NONE,
+          drafts -> {
+            requireHeld(Fetcher.doubts(drafts, ends));
+            saveAgain(drafts, lastOf, archiver);
+          });
     };
   }
 
-  private BackupManifest.Part saveAgain(Fetcher fetcher, Archiver.Gap gap, Archiver archiver)
+  /** Only the manifest names packs, so each of these gets a file of its own. */
+  private void saveAgain(List<SnapshotFile> drafts, Map<Integer, Position> lasts, Archiver archiver)
       throws IOException {
-    int partition = gap.partition();
-    requireHeld(partition, gap.last());
-    SnapshotFile draft =
-        fetcher.fetch(
-            partition,
-            partitions.servedEnd(partition),
-            position -> requireHeld(partition, position),
-            () -> {});
-    SnapshotFile twin = directory.file(partition, draft.position());
-    // An earlier leg may list that very file, and another replica's bytes would differ.
-    SnapshotFile.Contents there = contentsOf(twin);
-    BackupManifest.Part part = there == null ? putInPlace(draft) : there.part();
+    List<Saved> all = new ArrayList<>();
+    for (SnapshotFile draft : drafts) {
+      SnapshotFile twin = directory.file(draft.partition(), draft.position());
+      // An earlier leg may list that very file, and another replica's bytes would differ.
+      SnapshotFile.Contents there = contentsOf(twin);
+      all.add(there == null ? putInPlace(List.of(draft.alone())).get(0) : new Saved(twin, there.part()));
+      savedAgain.add(twin.path());
+    }
     DurableFiles.sync(directory.path());
-    savedAgain.add(twin.path());
-    archiver.onSavedAgain(partition, part, requireHeld(partition, gap.last()));
-    return part;
+    List<LogMessage.Traced> traced =
+        requireHeld(
+            drafts.stream()
+                .map(SnapshotFile::partition)
+                .map(each -> new LogMessage.Reached(each, Objects.requireNonNull(lasts.get(each))))
+                .toList());
+    for (int at = 0; at < all.size(); at++) {
+      archiver.onSavedAgain(all.get(at).file, all.get(at).part, traced.get(at));
+    }
   }
 
   private Report saveAs(boolean resume, @Nullable Duration archiving) throws IOException {
@@ -190,9 +218,15 @@ public final class BackupWriter {
       boolean resumed = resume && DurableFiles.exists(directory.unfinished());
       BackupManifest plan =
           resumed ? BackupManifest.read(directory.unfinished()) : plan(archiving != null);
-      previousBackup.requireAllHeld(sweep);
+      previousBackup.requireAllHeld();
       List<SnapshotFile> usable =
-          directory.files().stream().filter(file -> fits(file, plan, resumed)).toList();
+          directory.files().stream()
+              .collect(Collectors.groupingBy(SnapshotFile::path))
+              .values()
+              .stream()
+              .filter(states -> states.stream().allMatch(each -> fits(each, plan, resumed)))
+              .flatMap(List::stream)
+              .toList();
       previousBackup.deleteLeftovers(usable);
       plan.write(directory.unfinished());
       try (Archiver archiver =
@@ -252,32 +286,69 @@ public final class BackupWriter {
       @Nullable Archiver archiver) {
     Map<Integer, List<SnapshotFile>> candidates =
         usable.stream().collect(Collectors.groupingBy(SnapshotFile::partition));
-    Runnable watchdog =
-        () -> {
-          if (archiver != null && archiver.hasForked()) {
-            throw forked("a partition");
+    IntFunction<Position> ends = at -> plan.parts().get(at).position();
+    Fetcher.Guard guard = guardOf(ends, archiver);
+    Map<Integer, Saved> saved = new ConcurrentHashMap<>();
+    Consumer<List<Saved>> accept =
+        some -> {
+          requireHeld(
+              some.stream()
+                  .map(each -> new LogMessage.Reached(each.file.partition(), each.part.position()))
+                  .toList());
+          for (Saved each : some) {
+            saved.put(each.file.partition(), each);
+            if (archiver != null) {
+              archiver.onSaved(each.file);
+            }
           }
+          guard.whileWaiting();
         };
-    List<BackupManifest.Part> parts =
-        sweep.run(
-            "saving",
-            atOnce,
-            at -> {
-              watchdog.run();
-              BackupManifest.Part part = keep(candidates.getOrDefault(at, List.of()));
-              if (part == null) {
-                part = fetch(fetcher, at, plan.parts().get(at).position(), watchdog);
-              }
-              requireHeld(at, part.position());
-              if (archiver != null) {
-                archiver.onSaved(at, part.position());
-              }
-              return part;
-            });
+    accept.accept(
+        sweep
+            .run("checking what is saved", atOnce, at -> keep(candidates.getOrDefault(at, List.of())))
+            .stream()
+            .flatMap(Optional::stream)
+            .toList());
+    fetcher.fetchAll(
+        "saving",
+        partitions.all().stream().filter(at -> !saved.containsKey(at)).toList(),
+        ends,
+        guard,
+        drafts -> {
+          requireHeld(Fetcher.doubts(drafts, ends));
+          accept.accept(putInPlace(drafts));
+        });
     boolean archived = archiver != null && archiver.joinsSaved();
-    watchdog.run();
+    guard.whileWaiting();
+    List<Saved> all = IntStream.range(0, partitions.count).mapToObj(saved::get).toList();
     return new BackupManifest(
-        plan.cluster(), plan.began(), schema, parts, archived ? plan.starts() : List.of());
+        plan.cluster(),
+        plan.began(),
+        schema,
+        all.stream().map(Saved::part).toList(),
+        archived ? plan.starts() : List.of(),
+        all.stream()
+            .filter(each -> each.file.isPacked())
+            .map(each -> each.file.path())
+            .distinct()
+            .map(pack -> pack.getFileName().toString())
+            .toList());
+  }
+
+  private Fetcher.Guard guardOf(IntFunction<Position> ends, @Nullable Archiver archiver) {
+    return new Fetcher.Guard() {
+      @Override
+      public void beforeWaiting(int partition) {
+        requireHeld(List.of(new LogMessage.Reached(partition, ends.apply(partition))));
+      }
+
+      @Override
+      public void whileWaiting() {
+        if (archiver != null && archiver.hasForked()) {
+          throw forked("a partition");
+        }
+      }
+    };
   }
 
   private Failure forked(String partition) {
@@ -287,16 +358,21 @@ public final class BackupWriter {
             .formatted(partition, directory.path()));
   }
 
-  /** It also learns of an upgrade, whose rows the position may have. */
-  private LogMessage.Traced requireHeld(int partition, Position position) {
-    LogMessage.Traced traced = partitions.trace(partition, position);
-    if (!traced.holds()) {
-      throw forked("partition " + partition);
+  /** It also learns of an upgrade, whose rows the positions may have. */
+  private List<LogMessage.Traced> requireHeld(List<LogMessage.Reached> positions) {
+    List<LogMessage.Traced> all = partitions.traceAll(positions);
+    byte[] last = {};
+    for (int at = 0; at < all.size(); at++) {
+      if (!all.get(at).holds()) {
+        throw forked("partition " + positions.get(at).partition());
+      } else if (!Arrays.equals(last, all.get(at).schema())) {
+        last = all.get(at).schema();
+        synchronized (this) {
+          schema = UpgradeRules.newer(schema, last);
+        }
+      }
     }
-    synchronized (this) {
-      schema = UpgradeRules.newer(schema, traced.schema());
-    }
-    return traced;
+    return all;
   }
 
   private BackupManifest plan(boolean archived) {
@@ -309,8 +385,9 @@ public final class BackupWriter {
   }
 
   private List<Position> askForEnds() {
-    return sweep.run(
-        "asking the primaries", PartitionSweep.QUESTIONS_AT_ONCE, partitions::servedEnd);
+    return IntStream.range(0, partitions.count)
+        .mapToObj(partitions.servedEnds(partitions.all()))
+        .toList();
   }
 
   /** After a forced recovery, a file with a higher index and a lower term lacks newer writes. */
@@ -323,35 +400,37 @@ public final class BackupWriter {
     return resumed ? has.term() >= end.term() && has.index() >= end.index() : has.equals(end);
   }
 
-  private BackupManifest.@Nullable Part keep(List<SnapshotFile> candidates) throws IOException {
+  private Optional<Saved> keep(List<SnapshotFile> candidates) throws IOException {
     for (SnapshotFile candidate : candidates) {
       SnapshotFile.Contents contents = contentsOf(candidate);
       if (contents != null && !contents.isHalfRestored()) {
         kept.incrementAndGet();
         sweep.moved(contents.part().bytes());
-        return contents.part();
+        return Optional.of(new Saved(candidate, contents.part()));
       }
     }
-    return null;
+    return Optional.empty();
   }
 
-  private BackupManifest.Part fetch(Fetcher fetcher, int partition, Position end, Runnable watchdog)
-      throws IOException {
-    // A history that has lost that position might never get as far again.
-    requireHeld(partition, end);
-    return putInPlace(
-        fetcher.fetch(partition, end, position -> requireHeld(partition, position), watchdog));
-  }
-
-  private BackupManifest.Part putInPlace(SnapshotFile draft) throws IOException {
-    int partition = draft.partition();
-    SnapshotFile.Contents contents = draft.check();
-    if (contents.isHalfRestored()) {
-      throw Partitions.beingRestored(partition);
+  /** They are all of one file. */
+  private List<Saved> putInPlace(List<SnapshotFile> drafts) throws IOException {
+    List<Packs.Listed> listed = new ArrayList<>();
+    for (SnapshotFile draft : drafts) {
+      SnapshotFile.Contents contents = draft.check();
+      if (contents.isHalfRestored()) {
+        throw Partitions.beingRestored(draft.partition());
+      }
+      listed.add(new Packs.Listed(draft.partition(), contents.part()));
     }
-    DurableFiles.sync(draft.path());
-    Path target = directory.file(partition, draft.position()).path();
-    Files.move(draft.path(), target, StandardCopyOption.ATOMIC_MOVE);
-    return contents.part();
+    SnapshotFile first = drafts.get(0);
+    Path target =
+        first.isPacked()
+            ? directory.path().resolve(Packs.finish(first.path(), listed))
+            : directory.file(first.partition(), first.position()).path();
+    DurableFiles.sync(first.path());
+    Files.move(first.path(), target, StandardCopyOption.ATOMIC_MOVE);
+    return IntStream.range(0, drafts.size())
+        .mapToObj(at -> new Saved(drafts.get(at).movedTo(target), listed.get(at).part()))
+        .toList();
   }
 }

@@ -1,5 +1,8 @@
 package dev.understudy.cli.backup;
 
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import dev.understudy.state.archive.LogMessage;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.process.support.Json;
 import dev.understudy.protocol.wire.MalformedException;
@@ -17,7 +20,6 @@ import dev.understudy.state.saved.KeyMachine;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -52,16 +54,19 @@ public final class Exporter {
    */
   public long export(Path scratch, int atOnce) throws IOException {
     PartitionSweep sweep = new PartitionSweep(partitions.count);
-    List<Position> ends =
-        sweep.run("asking the primaries", PartitionSweep.QUESTIONS_AT_ONCE, partitions::end);
+    IntFunction<Position> ends = partitions.ends(partitions.all());
     try (Fetcher fetcher = new Fetcher(partitions, scratch, atOnce, sweep)) {
-      sweep.run(
+      fetcher.fetchAll(
           "exporting",
-          atOnce,
-          at ->
-              print(
-                  fetcher.fetch(
-                      at, ends.get(at), position -> requireHeld(at, position), () -> {})));
+          partitions.all(),
+          ends,
+          Fetcher.Guard.NONE,
+          copies -> {
+            requireHeld(Fetcher.doubts(copies, ends));
+            for (SnapshotFile copy : copies) {
+              print(copy);
+            }
+          });
     }
     out.flush();
     return rows;
@@ -79,8 +84,14 @@ public final class Exporter {
     return rows;
   }
 
-  private void requireHeld(int partition, Position position) {
-    if (!partitions.trace(partition, position).holds()) {
+  private void requireHeld(List<LogMessage.Reached> positions) {
+    List<LogMessage.Traced> traced = partitions.traceAll(positions);
+    IntStream.range(0, traced.size())
+        .forEach(at -> requireHeld(positions.get(at).partition(), traced.get(at)));
+  }
+
+  private static void requireHeld(int partition, LogMessage.Traced traced) {
+    if (!traced.holds()) {
       throw new Failure(
           ("partition %d has lost entries since this export began, as after `recover`. What was"
                   + " printed is only a part. Run the command again.")
@@ -88,7 +99,7 @@ public final class Exporter {
     }
   }
 
-  private synchronized BackupManifest.Part print(SnapshotFile file) throws IOException {
+  private synchronized void print(SnapshotFile file) throws IOException {
     int partition = file.partition();
     Map<byte[], byte[]> heapRows = new TreeMap<>(Arrays::compare);
     byte[] heapGroup = SystemGroups.heapState();
@@ -101,7 +112,6 @@ public final class Exporter {
                 linesOf(partition, group, key, value).forEach(this::printLine);
               }
             });
-    Files.delete(file.path());
     if (contents.isHalfRestored()) {
       throw Partitions.beingRestored(file.partition());
     }
@@ -109,7 +119,6 @@ public final class Exporter {
     if (heap != null) {
       printLine(new HeapLine(partition, decode(partitions.schema.state(), heap.state())));
     }
-    return contents.part();
   }
 
   private List<? extends Record> linesOf(int partition, byte[] group, byte[] key, byte[] value) {

@@ -1,5 +1,12 @@
 package dev.understudy.cli.backup;
 
+import java.util.concurrent.Semaphore;
+import dev.understudy.state.archive.LogMessage;
+import dev.understudy.state.copy.Bundle;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import java.util.LinkedHashSet;
+import java.util.function.IntFunction;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.env.Address;
 import dev.understudy.env.Completion;
@@ -41,16 +48,37 @@ final class Fetcher implements AutoCloseable {
 
   private final Partitions partitions;
   private final Path scratch;
+  private final int atOnce;
+  private final Semaphore turns;
   private final PartitionSweep sweep;
   private final RealEnvironment env;
   private final Copies copies;
   private final Map<Integer, Fetch> fetches = new ConcurrentHashMap<>();
+
+  /** Takes one or more states, which are all of one file. It may move that file away. */
+  @FunctionalInterface
+  interface Taker {
+    void accept(List<SnapshotFile> copies) throws IOException;
+  }
+
+  /** Says what must hold of the partitions' histories. Each method throws unless it does. */
+  interface Guard {
+    Guard NONE = new Guard() {};
+
+    /** Comes before a fetch that waits for an index, which a forked history might never reach. */
+    default void beforeWaiting(int partition) {}
+
+    /** Comes every second, for as long as waiting has a point. */
+    default void whileWaiting() {}
+  }
 
   /** Locks the scratch directory, in which a broken copy keeps what has arrived. */
   Fetcher(Partitions partitions, Path scratch, int atOnce, PartitionSweep sweep) {
     this.partitions = partitions;
     this.scratch = scratch;
     this.sweep = sweep;
+    this.atOnce = atOnce;
+    turns = new Semaphore(atOnce, true);
     env =
         RealEnvironment.start(
             new RuntimeOptions("fetcher", null, scratch, partitions.security, 0, Halt::process));
@@ -60,26 +88,92 @@ final class Fetcher implements AutoCloseable {
   }
 
   /**
-   * A state that has all through a position, in a file of the scratch directory that is not yet
-   * synced. An index alone would not show that, since it is used again after a forced recovery.
-   *
-   * @param requireHeld throws unless the partition's history still passes through a position
-   * @param watchdog runs every second, and throws if waiting has become pointless
+   * Gives a state of each of those partitions, at or after the index of its end, in whichever
+   * history. They are in files of the scratch directory that are not yet synced.
    */
-  SnapshotFile fetch(
-      int partition, Position end, Consumer<Position> requireHeld, Runnable watchdog) {
-    SnapshotFile copy = copy(partition, end.index(), watchdog);
-    // A copy from another term follows that position only if one history has both.
-    if (copy.position().term() != end.term()) {
-      requireHeld.accept(copy.position());
-      requireHeld.accept(end);
-    }
-    return copy;
+  void fetchAll(
+      String activity, List<Integer> some, IntFunction<Position> ends, Guard guard, Taker taker) {
+    Batches batches = new Batches(partitions, some);
+    // A bundle takes about as long to check as to fetch.
+    sweep.repeat(
+        activity,
+        batches.areSingle() ? atOnce : 2 * atOnce,
+        some.size(),
+        () -> {
+          List<Integer> batch = batches.next();
+          Set<Integer> lacking = new LinkedHashSet<>(batch);
+          if (batch.size() > 1) {
+            List<SnapshotFile> bundled = fetch(new Fetch(batch, ends), 0, guard);
+            bundled.forEach(each -> lacking.remove(each.partition()));
+            give(bundled, batches, taker);
+          }
+          for (int partition : lacking) {
+            guard.beforeWaiting(partition);
+            Fetch alone = new Fetch(List.of(partition), ends);
+            give(fetch(alone, ends.apply(partition).index(), guard), batches, taker);
+          }
+          return batch.size();
+        });
   }
 
-  /** The same for a state at or after an index, in whichever history. */
-  SnapshotFile copy(int partition, long minIndex, Runnable watchdog) {
-    Fetch fetch = new Fetch(scratch.resolve("draft-" + partition), sources(partition, false));
+  /** The same for all partitions, one by one and with no guard. */
+  void forEach(String activity, List<Position> ends, PartitionJob job) {
+    forEach(activity, IntStream.range(0, ends.size()).boxed().toList(), ends::get, job);
+  }
+
+  void forEach(String activity, List<Integer> some, IntFunction<Position> ends, PartitionJob job) {
+    fetchAll(
+        activity,
+        some,
+        ends,
+        Guard.NONE,
+        all -> {
+          for (SnapshotFile copy : all) {
+            job.run(copy);
+          }
+        });
+  }
+
+  @FunctionalInterface
+  interface PartitionJob {
+    void run(SnapshotFile copy) throws IOException;
+  }
+
+  /**
+   * The positions that one history must have, if those copies are to follow their ends. An index
+   * alone would not show that, since it is used again after a forced recovery.
+   */
+  static List<LogMessage.Reached> doubts(List<SnapshotFile> all, IntFunction<Position> ends) {
+    return all.stream()
+        .filter(copy -> copy.position().term() != ends.apply(copy.partition()).term())
+        .flatMap(
+            copy ->
+                Stream.of(copy.position(), ends.apply(copy.partition()))
+                    .map(position -> new LogMessage.Reached(copy.partition(), position)))
+        .toList();
+  }
+
+  private static void give(List<SnapshotFile> all, Batches batches, Taker taker)
+      throws IOException {
+    if (!all.isEmpty()) {
+      Path draft = all.get(0).path();
+      batches.onFetched(all.size(), Files.size(draft));
+      taker.accept(all);
+      Files.deleteIfExists(draft);
+    }
+  }
+
+  private List<SnapshotFile> fetch(Fetch fetch, long minIndex, Guard guard) {
+    turns.acquireUninterruptibly();
+    try {
+      return fetchInTurn(fetch, minIndex, guard);
+    } finally {
+      turns.release();
+    }
+  }
+
+  private List<SnapshotFile> fetchInTurn(Fetch fetch, long minIndex, Guard guard) {
+    int partition = fetch.partition;
     fetches.put(partition, fetch);
     env.execute(
         () ->
@@ -88,7 +182,7 @@ final class Fetcher implements AutoCloseable {
     long movedNanos = System.nanoTime();
     long seenBytes = 0;
     while (!fetch.done.copy().completeOnTimeout(false, 1, TimeUnit.SECONDS).join()) {
-      watchdog.run();
+      guard.whileWaiting();
       long idleNanos = System.nanoTime() - movedNanos;
       if (fetch.bytes != seenBytes) {
         seenBytes = fetch.bytes;
@@ -100,7 +194,7 @@ final class Fetcher implements AutoCloseable {
       }
     }
     fetches.remove(partition);
-    return new SnapshotFile(fetch.draft, partition, fetch.position);
+    return fetch.arrived;
   }
 
   private List<Address> sources(int partition, boolean isStalled) {
@@ -125,6 +219,11 @@ final class Fetcher implements AutoCloseable {
     }
 
     @Override
+    public List<Bundle.Wanted> wantedBundle(int partition) {
+      return Objects.requireNonNull(fetches.get(partition)).bundle;
+    }
+
+    @Override
     public Import startImport(int partition, long index, long term) {
       Fetch fetch = Objects.requireNonNull(fetches.get(partition));
       if (++fetch.attempts > MOST_ATTEMPTS) {
@@ -135,30 +234,57 @@ final class Fetcher implements AutoCloseable {
       }
       sweep.moved(-fetch.bytes);
       fetch.bytes = 0;
-      fetch.position = new Position(index, term);
+      fetch.arrived.clear();
+      if (fetch.bundle.isEmpty()) {
+        fetch.arrived.add(new SnapshotFile(fetch.draft, partition, new Position(index, term)));
+      }
       return fetch;
     }
   }
 
   /** The loop fills it, and the thread that waits for it watches. */
   private final class Fetch implements Snapshots.Import {
+    final int partition;
     final Path draft;
+    final List<Bundle.Wanted> bundle;
+    final List<SnapshotFile> arrived = new ArrayList<>();
     final CompletableFuture<Boolean> done = new CompletableFuture<>();
     volatile List<Address> sources;
     volatile long bytes;
-    Position position = Position.EMPTY;
     int attempts;
 
-    Fetch(Path draft, List<Address> sources) {
-      this.draft = draft;
-      this.sources = sources;
+    Fetch(List<Integer> batch, IntFunction<Position> ends) {
+      partition = batch.get(0);
+      draft = scratch.resolve("draft-" + partition);
+      sources = sources(partition, false);
+      bundle =
+          batch.size() == 1
+              ? List.of()
+              : batch.stream()
+                  .map(each -> new Bundle.Wanted(each, ends.apply(each).index()))
+                  .toList();
+    }
+
+    /** Each partition's frames are as they would be in a file of its own. */
+    private void addFrame(int of, Position position, byte[] block, Encoder frames) {
+      SnapshotFile last = arrived.isEmpty() ? null : arrived.get(arrived.size() - 1);
+      long start = bytes + frames.length();
+      if (last != null && last.partition() == of) {
+        start = arrived.remove(arrived.size() - 1).offset();
+      }
+      Frames.append(frames, bytes - start, out -> out.putRaw(block, 0, block.length));
+      arrived.add(new SnapshotFile(draft, of, position, start, bytes + frames.length() - start));
     }
 
     @Override
     public void add(byte[] block, Completion added) {
       long offset = bytes;
       Encoder frame = new Encoder(block.length + Long.BYTES);
-      Frames.append(frame, offset, out -> out.putRaw(block, 0, block.length));
+      if (bundle.isEmpty()) {
+        Frames.append(frame, offset, out -> out.putRaw(block, 0, block.length));
+      } else {
+        Bundle.read(block, (of, position, its) -> addFrame(of, position, its, frame));
+      }
       Set<StandardOpenOption> options =
           Set.of(
               StandardOpenOption.CREATE,

@@ -72,8 +72,7 @@ public final class ForEach implements KeyJob.Listener {
 
   private Report run(KeyLists lists, int copiesAtOnce, int callsPerSecond, boolean startsOver) {
     // This refuses a standby, or a cluster that is being restored.
-    new PartitionSweep(partitions.count)
-        .run("asking the primaries", PartitionSweep.QUESTIONS_AT_ONCE, partitions::end);
+    var unused = partitions.ends(partitions.all());
     KeyJob.Plan plan =
         new KeyJob.Plan(
             name(),
@@ -89,7 +88,7 @@ public final class ForEach implements KeyJob.Listener {
       System.err.println(
           "A new run has begun. If this is interrupted, go on without --start-over.");
     }
-    long keys = listAll(lists, IntStream.range(0, partitions.count).boxed().toList(), copiesAtOnce);
+    long keys = listAll(lists, partitions.all(), copiesAtOnce);
     partitions.env.execute(begun.join());
     ProgressLine line = new ProgressLine();
     while (failedCalls.copy().completeOnTimeout(-1L, 250, TimeUnit.MILLISECONDS).join() < 0) {
@@ -113,17 +112,9 @@ public final class ForEach implements KeyJob.Listener {
   private long listAll(KeyLists lists, List<Integer> some, int copiesAtOnce) {
     PartitionSweep sweep = new PartitionSweep(some.size());
     try (Fetcher fetcher = new Fetcher(partitions, scratch, copiesAtOnce, sweep)) {
-      return sweep
-          .run(
-              "listing the keys",
-              copiesAtOnce,
-              at ->
-                  list(
-                      lists,
-                      fetcher.copy(some.get(at), partitions.end(some.get(at)).index(), () -> {})))
-          .stream()
-          .mapToLong(Integer::longValue)
-          .sum();
+      AtomicLong keys = new AtomicLong();
+      fetcher.forEach("listing the keys", some, partitions.ends(some), copy -> keys.addAndGet(list(lists, copy)));
+      return keys.get();
     }
   }
 
@@ -138,7 +129,6 @@ public final class ForEach implements KeyJob.Listener {
   private int list(KeyLists lists, SnapshotFile copy) throws IOException {
     try (SortedPile groups = new SortedPile(SortedPile.Keep.FIRST)) {
       findKeys(copy, groups);
-      Files.delete(copy.path());
       KeyLists.Listing listing = lists.add(groups);
       listings.put(copy.partition(), listing);
       return listing.size();

@@ -1,5 +1,14 @@
 package dev.understudy.cli.backup;
 
+import java.util.function.BiFunction;
+import java.util.Objects;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.LinkedHashMap;
+import java.util.Collection;
 import dev.understudy.cli.options.ClusterOptions;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Operations;
@@ -158,9 +167,49 @@ public final class Partitions implements AutoCloseable {
     return await((then, failed) -> primaries.read(partition, command, then, failed));
   }
 
-  /** As {@link #end}, but it refuses a partition whose callers' writes go to another cluster. */
-  Position servedEnd(int partition) {
-    Standing standing = standing(partition);
+  List<Integer> all() {
+    return IntStream.range(0, count).boxed().toList();
+  }
+
+  List<Standing> standings(List<Integer> some) {
+    return new PartitionSweep(some.size())
+        .ask(
+            "asking the primaries",
+            env::execute,
+            (at, then, failed) ->
+                primaries.read(some.get(at), RestoreStep.bare(0, 0, false), decoding(then), failed));
+  }
+
+  private static Consumer<byte[]> decoding(Consumer<Standing> then) {
+    return bytes -> then.accept(Standing.CODEC.fromBytes(bytes));
+  }
+
+  /** The position that a saved state must reach. */
+  public Position end(int partition) {
+    return endOf(partition, standing(partition));
+  }
+
+  /** The same for each of those. */
+  IntFunction<Position> ends(List<Integer> some) {
+    return judged(some, Partitions::endOf);
+  }
+
+  /** The same, but it refuses a partition whose callers' writes go to another cluster. */
+  IntFunction<Position> servedEnds(List<Integer> some) {
+    return judged(some, this::servedEndOf);
+  }
+
+  private IntFunction<Position> judged(
+      List<Integer> some, BiFunction<Integer, Standing, Position> judge) {
+    List<Standing> found = standings(some);
+    Map<Integer, Position> ends = new HashMap<>();
+    for (int at = 0; at < some.size(); at++) {
+      ends.put(some.get(at), judge.apply(some.get(at), found.get(at)));
+    }
+    return partition -> Objects.requireNonNull(ends.get(partition));
+  }
+
+  private Position servedEndOf(int partition, Standing standing) {
     if (standing.stage() == Restoration.Stage.SEALED) {
       String successor =
           Station.CODEC.fromBytes(read(partition, new AskStation(false))).successor();
@@ -172,11 +221,6 @@ public final class Partitions implements AutoCloseable {
       }
     }
     return endOf(partition, standing);
-  }
-
-  /** The position that a saved state must reach. */
-  public Position end(int partition) {
-    return endOf(partition, standing(partition));
   }
 
   private static Position endOf(int partition, Standing standing) {
@@ -195,6 +239,30 @@ public final class Partitions implements AutoCloseable {
   LogMessage.Traced trace(int partition, Position position) {
     return askPrimary(
         partition, tag -> new LogMessage.Trace(tag, partition, position), LogMessage.Traced.class);
+  }
+
+  /** The same for many at once. */
+  List<LogMessage.Traced> traceAll(List<LogMessage.Reached> all) {
+    List<LogMessage> answers =
+        new PartitionSweep(all.size())
+            .ask(
+                "comparing histories",
+                env::execute,
+                (at, then, failed) -> {
+                  LogMessage.Reached each = all.get(at);
+                  logLinks.askPrimary(
+                      primaries.memberLocations,
+                      each.partition(),
+                      tag -> new LogMessage.Trace(tag, each.partition(), each.position()),
+                      then);
+                });
+    return IntStream.range(0, all.size())
+        .mapToObj(
+            at ->
+                answers.get(at) instanceof LogMessage.Traced traced
+                    ? traced
+                    : trace(all.get(at).partition(), all.get(at).position()))
+        .toList();
   }
 
   Instant clusterTime() {
@@ -218,6 +286,15 @@ public final class Partitions implements AutoCloseable {
   /** The step's number, and no request id, keeps it from taking effect twice. */
   Standing write(int partition, RestoreStep step) {
     return Standing.CODEC.fromBytes(writeCommand(partition, step));
+  }
+
+  /** The same for a small step to each partition. */
+  List<Standing> writeAll(String activity, IntFunction<RestoreStep> steps) {
+    return new PartitionSweep(count)
+        .ask(
+            activity,
+            env::execute,
+            (at, then, failed) -> primaries.write(at, steps.apply(at), decoding(then), failed));
   }
 
   /** The command may run more than once. */
@@ -247,6 +324,19 @@ public final class Partitions implements AutoCloseable {
     return env.call(
             () -> new Route(memberLocations.primary(partition), memberLocations.backups(partition)))
         .join();
+  }
+
+  /** Sorts partitions by the members that they were last known to have. */
+  Collection<List<Integer>> byMembers(List<Integer> some) {
+    MemberLocations locations = primaries.memberLocations;
+    return env.call(
+            () ->
+                some.stream()
+                    .collect(
+                        Collectors.groupingBy(
+                            locations::known, LinkedHashMap::new, Collectors.toList())))
+        .join()
+        .values();
   }
 
   Failure stalled(int partition, String detail) {

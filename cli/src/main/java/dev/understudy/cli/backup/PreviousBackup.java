@@ -1,5 +1,6 @@
 package dev.understudy.cli.backup;
 
+import dev.understudy.state.archive.LogMessage;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.ProgressLine;
 import dev.understudy.process.support.Waiting;
@@ -46,13 +47,13 @@ final class PreviousBackup {
   }
 
   /** Comes after the new backup's positions are fixed, so that a later loss shows in those. */
-  void requireAllHeld(PartitionSweep sweep) {
-    if (finished != null) {
-      sweep.run(
-          "comparing with the last backup",
-          PartitionSweep.QUESTIONS_AT_ONCE,
-          partition -> requireHeld(partition, ends.get(partition)));
-    }
+  void requireAllHeld() {
+    List<LogMessage.Traced> traced =
+        partitions.traceAll(
+            IntStream.range(0, ends.size())
+                .mapToObj(at -> new LogMessage.Reached(at, ends.get(at)))
+                .toList());
+    IntStream.range(0, traced.size()).forEach(at -> requireHeld(at, traced.get(at)));
   }
 
   /**
@@ -106,15 +107,14 @@ final class PreviousBackup {
     }
   }
 
-  private boolean requireHeld(int partition, Position end) {
-    if (!partitions.trace(partition, end).holds()) {
+  private void requireHeld(int partition, LogMessage.Traced traced) {
+    if (!traced.holds()) {
       throw new Failure(
           ("partition %d has lost entries, as after `recover`, or has restarted too often since to"
                   + " tell. The backup in %s may be their only copy. It was left as it is. Back up into another directory, or move this"
                   + " one aside.")
               .formatted(partition, directory.path()));
     }
-    return true;
   }
 
   /** Without this, what failed runs have left would keep a full disk full. */
@@ -161,6 +161,7 @@ final class PreviousBackup {
     List<Path> kept = new ArrayList<>(more);
     if (backup != null) {
       kept.addAll(List.of(directory.archive(backup), directory.archiveEnd(backup)));
+      backup.packs().forEach(name -> kept.add(directory.path().resolve(name)));
       for (int partition = 0; partition < backup.parts().size(); partition++) {
         kept.add(directory.file(partition, backup.parts().get(partition).position()).path());
       }

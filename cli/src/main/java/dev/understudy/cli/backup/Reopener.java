@@ -1,11 +1,11 @@
 package dev.understudy.cli.backup;
 
+import java.util.stream.IntStream;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.state.ids.Restoration.Stage;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.RestoreStep.Standing;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -36,8 +36,7 @@ public final class Reopener {
 
   /** Each partition's rows pass through the scratch directory, since a store cannot list them. */
   public Report giveUp(Path scratch, int copiesAtOnce) {
-    List<Standing> found =
-        sweep.run("asking the primaries", PartitionSweep.QUESTIONS_AT_ONCE, partitions::standing);
+    List<Standing> found = partitions.standings(partitions.all());
     Set<Long> loadedWhole =
         found.stream()
             .filter(each -> each.stage() != Stage.LOADING)
@@ -46,7 +45,14 @@ public final class Reopener {
     List<Standing> stopped =
         sweep.run("stopping the restore", atOnce, at -> stop(at, found.get(at), loadedWhole));
     try (Fetcher fetcher = new Fetcher(partitions, scratch, copiesAtOnce, sweep)) {
-      sweep.run("emptying", copiesAtOnce, at -> empty(at, stopped.get(at), fetcher));
+      fetcher.forEach(
+          "emptying",
+          IntStream.range(0, stopped.size())
+              .filter(at -> stopped.get(at).stage() == Stage.LOADING)
+              .boxed()
+              .toList(),
+          at -> stopped.get(at).position(),
+          loaded -> empty(loaded, stopped.get(loaded.partition())));
     }
     List<Standing> closed = found.stream().filter(each -> each.stage() == Stage.LOADING).toList();
     long finished = closed.stream().filter(each -> loadedWhole.contains(each.backup())).count();
@@ -69,16 +75,12 @@ public final class Reopener {
     return take(partition, RestoreStep.bare(RestoreStep.GIVING_UP, standing.steps(), hasNoRows));
   }
 
-  private Standing empty(int partition, Standing standing, Fetcher fetcher) throws IOException {
-    if (standing.stage() != Stage.LOADING) {
-      return standing;
-    }
-    SnapshotFile loaded = fetcher.copy(partition, standing.position().index(), () -> {});
+  private void empty(SnapshotFile loaded, Standing standing) throws IOException {
+    int partition = loaded.partition();
     Steps steps =
         new Steps(RestoreStep.GIVING_UP, standing.steps(), (step, bytes) -> take(partition, step));
     loaded.read((group, key, value) -> steps.accept(group, key, NOTHING));
-    Files.delete(loaded.path());
-    return take(partition, RestoreStep.bare(RestoreStep.GIVING_UP, steps.end(NOTHING), true));
+    take(partition, RestoreStep.bare(RestoreStep.GIVING_UP, steps.end(NOTHING), true));
   }
 
   private Standing take(int partition, RestoreStep step) {

@@ -1,5 +1,6 @@
 package dev.understudy.cli.backup;
 
+import java.util.function.IntFunction;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.schema.UpgradeRules;
@@ -80,9 +81,7 @@ public final class Restorer {
       System.err.println(
           "A later backup here is unfinished. Using that of " + backup.began() + ".");
     }
-    List<Standing> found =
-        sweep.run("asking the primaries", PartitionSweep.QUESTIONS_AT_ONCE, partitions::standing);
-    requireEmpty(found);
+    requireEmpty(partitions.standings(partitions.all()));
     List<ArchiveCut> cuts = rows.check(requestIds::count);
     requestIds.requireRoom(partitions.count / cuts.size());
     return cuts;
@@ -94,10 +93,9 @@ public final class Restorer {
     // No partition serves until all are loaded, so that no caller builds on a restore that fails.
     List<Standing> closed = closeAll();
     List<Long> lastSteps = sweep.run("loading", atOnce, at -> load(at, cuts, closed.get(at)));
-    sweep.run(
-        "opening the partitions",
-        atOnce,
-        at -> take(at, RestoreStep.bare(id, lastSteps.get(at), true)));
+    IntFunction<RestoreStep> opening = at -> RestoreStep.bare(id, lastSteps.get(at), true);
+    List<Standing> opened = partitions.writeAll("opening the partitions", opening);
+    IntStream.range(0, opened.size()).forEach(at -> requireTaken(at, opening.apply(at), opened.get(at)));
     requireUnspliced();
     return new Report(
         backup.cluster(),
@@ -110,10 +108,7 @@ public final class Restorer {
   /** If a caller or another restore has come first anywhere, it opens the others again. */
   private List<Standing> closeAll() {
     List<Standing> closed =
-        sweep.run(
-            "closing the partitions",
-            atOnce,
-            at -> partitions.write(at, RestoreStep.bare(id, 0, false)));
+        partitions.writeAll("closing the partitions", at -> RestoreStep.bare(id, 0, false));
     for (int partition = 0; partition < closed.size(); partition++) {
       if (closed.get(partition).backup() != id) {
         sweep.run(
@@ -178,8 +173,11 @@ public final class Restorer {
   }
 
   /** Returns once the step is committed, whether by this call or an earlier one. */
-  private Standing take(int partition, RestoreStep step) {
-    Standing standing = partitions.write(partition, step);
+  private void take(int partition, RestoreStep step) {
+    requireTaken(partition, step, partitions.write(partition, step));
+  }
+
+  private void requireTaken(int partition, RestoreStep step, Standing standing) {
     if (standing.backup() != id && standing.stage() != Stage.EMPTY) {
       throw notEmpty(partition, standing, "That began during the restore, which cannot go on.");
     } else if (standing.steps() <= step.number()) {
@@ -187,6 +185,5 @@ public final class Restorer {
           "partition %d did not take step %d, and is at step %d. Run the command again."
               .formatted(partition, step.number(), standing.steps()));
     }
-    return standing;
   }
 }

@@ -25,6 +25,7 @@ public final class SavedBackup implements AutoCloseable {
   final BackupDirectory directory;
   final BackupManifest manifest;
   private final @Nullable Archive archive;
+  private final Packs packs;
   private final ArchiveIndex places = new ArchiveIndex();
   private final DirectoryLock lock;
 
@@ -47,6 +48,7 @@ public final class SavedBackup implements AutoCloseable {
       throw new Failure("the backup in " + from + " is just being replaced: try again");
     }
     lock = taken;
+    packs = new Packs(directory, manifest, true);
     archive = manifest.archived() ? new Archive(directory, manifest, places) : null;
   }
 
@@ -131,15 +133,19 @@ public final class SavedBackup implements AutoCloseable {
 
   /** Where a partition was saved. */
   public Position position(int partition) {
+    return saved(partition).position();
+  }
+
+  private BackupManifest.Part saved(int partition) {
     if (partition < 0 || partition >= manifest.parts().size()) {
       throw new IllegalArgumentException(
           "the backup has partitions 0 to " + (manifest.parts().size() - 1));
     }
-    return leg(partition).saved.position();
+    return leg(partition).saved;
   }
 
   SnapshotFile file(int partition) {
-    SnapshotFile file = directory.file(partition, position(partition));
+    SnapshotFile file = packs.fileOf(partition, saved(partition));
     requirePresent(file.path());
     return file;
   }

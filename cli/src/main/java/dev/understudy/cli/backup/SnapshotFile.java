@@ -1,5 +1,9 @@
 package dev.understudy.cli.backup;
 
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
+import java.util.Set;
+import java.io.EOFException;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.state.archive.ChangesSinceSave;
 import dev.understudy.state.ids.RequestIds;
@@ -18,9 +22,43 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.function.Consumer;
 
-/** One partition's state in a file: the blocks of a snapshot, framed as in a checkpoint. */
-record SnapshotFile(Path path, int partition, Position position) {
+/**
+ * One partition's state in a file: the blocks of a snapshot, framed as in a checkpoint.
+ *
+ * @param offset where it begins, in a file that it shares with others
+ * @param length how much of such a file it takes, or {@link #WHOLE}
+ */
+record SnapshotFile(Path path, int partition, Position position, long offset, long length) {
+  private static final long WHOLE = Long.MAX_VALUE;
   private static final int HEADER_BYTES = 8;
+
+  SnapshotFile(Path path, int partition, Position position) {
+    this(path, partition, position, 0, WHOLE);
+  }
+
+  boolean isPacked() {
+    return length != WHOLE;
+  }
+
+  /** The same state in a file of its own, which is made beside its pack if need be. */
+  SnapshotFile alone() throws IOException {
+    if (!isPacked()) {
+      return this;
+    }
+    Path own = path.resolveSibling("alone-" + partition);
+    Set<StandardOpenOption> options =
+        Set.of(
+            StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING);
+    try (FileChannel from = FileChannel.open(path);
+        FileChannel to = FileChannel.open(own, options, BackupDirectory.PRIVATE)) {
+      to.transferFrom(from.position(offset), 0, length);
+    }
+    return new SnapshotFile(own, partition, position);
+  }
+
+  SnapshotFile movedTo(Path other) {
+    return new SnapshotFile(other, partition, position, offset, length);
+  }
 
   /** What a whole reading has found. */
   record Contents(BackupManifest.Part part, byte[] ids) {
@@ -63,7 +101,7 @@ record SnapshotFile(Path path, int partition, Position position) {
     SnapshotReader reader = new SnapshotReader(new SnapshotId(partition, position, true));
     try {
       BackupManifest.Part part =
-          readBlocks((bytes, at, length) -> reader.add(bytes, at, length, sink));
+          readBlocks((bytes, at, size) -> reader.add(bytes, at, size, sink));
       return new Contents(part, reader.ids());
     } catch (MalformedException bad) {
       throw new Damaged(path, String.valueOf(bad.getMessage()));
@@ -74,14 +112,21 @@ record SnapshotFile(Path path, int partition, Position position) {
 
   BackupManifest.Part readBlocks(Frames.Taker taker) throws IOException {
     MessageDigest digest = sha256();
-    long offset = 0;
+    long bytes = 0;
     try (InputStream in = Files.newInputStream(path)) {
-      for (byte[] frame = nextFrame(in); frame.length > 0; frame = nextFrame(in)) {
+      in.skipNBytes(offset);
+      while (bytes < length) {
+        byte[] frame = nextFrame(in);
+        if (frame.length == 0) {
+          break;
+        }
         digest.update(frame);
-        offset += Frames.read(frame, offset, taker);
+        bytes += Frames.read(frame, bytes, taker);
       }
+    } catch (EOFException early) {
+      throw new MalformedException("it ends before partition " + partition);
     }
-    return new BackupManifest.Part(position, offset, HexFormat.of().formatHex(digest.digest()));
+    return new BackupManifest.Part(position, bytes, HexFormat.of().formatHex(digest.digest()));
   }
 
   /** Empty at the end of the file. */

@@ -22,7 +22,6 @@ import dev.understudy.state.standby.PromotionStakes;
 import dev.understudy.state.standby.StandbySetup;
 import dev.understudy.state.standby.StationPoll;
 import dev.understudy.state.standby.Switchover;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -114,14 +113,10 @@ public final class StandbyOperations {
     Owners owners = new Owners(cluster.schema, source.count);
     PartitionSweep sweep = new PartitionSweep(source.count);
     try (Fetcher fetcher = new Fetcher(source, scratch, atOnce, sweep)) {
-      sweep.run(
+      fetcher.forEach(
           "checking that each row has a key",
-          atOnce,
-          at -> {
-            SnapshotFile copy = fetcher.copy(at, ends.get(at).index(), () -> {});
-            copy.readGroups(group -> owners.keyOf(group, at));
-            return Files.deleteIfExists(copy.path());
-          });
+          ends,
+          copy -> copy.readGroups(group -> owners.keyOf(group, copy.partition())));
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.understudy.cli.backup;
 
+import dev.understudy.state.machine.RestoreStep.Standing;
+import java.util.concurrent.atomic.AtomicLong;
 import dev.understudy.api.ServiceException;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.process.support.Json;
@@ -16,7 +18,6 @@ import dev.understudy.state.saved.KeyMachine;
 import dev.understudy.state.saved.Saving;
 import dev.understudy.state.work.Invocation;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -105,15 +106,12 @@ public final class StoredStates {
     PartitionSweep sweep = new PartitionSweep(cluster.count);
     int atOnce = cluster.usualCopiesAtOnce();
     try (Fetcher fetcher = new Fetcher(cluster, scratch, atOnce, sweep)) {
-      return sum(
-          sweep,
-          atOnce,
-          at -> {
-            SnapshotFile copy = fetcher.copy(at, cluster.standing(at).position().index(), () -> {});
-            long count = new OfPartition(at, judge).check(copy::read);
-            Files.delete(copy.path());
-            return count;
-          });
+      AtomicLong count = new AtomicLong();
+      fetcher.forEach(
+          "checking the stored states",
+          cluster.standings(cluster.all()).stream().map(Standing::position).toList(),
+          copy -> count.addAndGet(new OfPartition(copy.partition(), judge).check(copy::read)));
+      return count.get();
     }
   }
 

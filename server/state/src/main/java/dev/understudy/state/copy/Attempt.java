@@ -1,5 +1,6 @@
 package dev.understudy.state.copy;
 
+import java.util.List;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
@@ -36,12 +37,19 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
     window = new Window(copies.pathFrom(source));
     channel = copies.switchboard.connect(source, Hello.Purpose.COPY, CopyMessage.CODEC, this);
     copies.receiving++;
-    byte[] part = copies.snapshots.wantedPart(transfer.partition);
-    channel.send(
-        part == null
-            ? new CopyMessage.Fetch(transfer.partition, transfer.minIndex, transfer.urgent)
-            : new CopyMessage.FetchPart(transfer.partition, transfer.minIndex, part));
+    channel.send(request());
     ticker = env.schedule(TICK_NANOS, this::tick);
+  }
+
+  private CopyMessage request() {
+    byte[] part = copies.snapshots.wantedPart(transfer.partition);
+    List<Bundle.Wanted> bundle = copies.snapshots.wantedBundle(transfer.partition);
+    if (part != null) {
+      return new CopyMessage.FetchPart(transfer.partition, transfer.minIndex, part);
+    }
+    return bundle.isEmpty()
+        ? new CopyMessage.Fetch(transfer.partition, transfer.minIndex, transfer.urgent)
+        : new CopyMessage.FetchBundle(bundle);
   }
 
   /** Whether the state that is on its way is known to be older than an index. */

@@ -1,5 +1,6 @@
 package dev.understudy.state.copy;
 
+import java.util.List;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Family;
 
@@ -20,7 +21,8 @@ public sealed interface CopyMessage {
           .with(7, BlockEnd.class)
           .with(8, Ballast.class)
           .with(9, End.class)
-          .with(10, FetchPart.class);
+          .with(10, FetchPart.class)
+          .with(15, FetchBundle.class);
 
   /** The most that one message carries: a live write never waits behind more of one copy. */
   int PIECE_BYTES = 32 << 10;
@@ -40,6 +42,9 @@ public sealed interface CopyMessage {
       return "FetchPart[" + partition + ", from " + minIndex + "]";
     }
   }
+
+  /** Asks for a {@link Bundle}. It is sent from the third feature level. */
+  record FetchBundle(List<Bundle.Wanted> wanted) implements CopyMessage {}
 
   /** The sender cannot serve this copy now. */
   record Refused(String reason) implements CopyMessage {}

@@ -67,6 +67,10 @@ final class Sender implements Channel.Handler<CopyMessage> {
       }
     } else if (message instanceof CopyMessage.FetchPart fetch && stage == Stage.AWAITING_FETCH) {
       onFetchPart(fetch);
+    } else if (message instanceof CopyMessage.FetchBundle fetch && stage == Stage.AWAITING_FETCH) {
+      if (admit(false)) {
+        Bundle.open(copies.snapshots, fetch.wanted(), this::onFrozen);
+      }
     } else if (message instanceof CopyMessage.Have have && stage == Stage.AWAITING_HAVE) {
       onHave(have);
     } else if (message instanceof CopyMessage.Credit more) {

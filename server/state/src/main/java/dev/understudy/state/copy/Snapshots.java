@@ -1,5 +1,6 @@
 package dev.understudy.state.copy;
 
+import java.util.List;
 import dev.understudy.env.Completion;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,11 @@ public interface Snapshots {
   /** Which rows to fetch, in the store's own terms, or null for all. */
   default byte @Nullable [] wantedPart(int partition) {
     return null;
+  }
+
+  /** The partitions to fetch as a {@link Bundle} under that one's number, or none. */
+  default List<Bundle.Wanted> wantedBundle(int partition) {
+    return List.of();
   }
 
   /** As {@link #export}, for those rows. The state may be shelved, or damaged in others. */

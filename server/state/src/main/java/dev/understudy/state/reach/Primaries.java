@@ -1,5 +1,6 @@
 package dev.understudy.state.reach;
 
+import java.util.ArrayDeque;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
@@ -25,6 +26,10 @@ import java.util.function.Supplier;
 /** Takes an operator's commands to partitions' primaries, and repeats each until it is answered. */
 public final class Primaries {
   private static final long ATTEMPT_NANOS = 3_000_000_000L;
+
+  /** More would only be refused, or wait at the node until their attempts are over. */
+  private static final int OPEN_AT_A_NODE = 1024;
+
   private static final long PAUSE_STEP_NANOS = 10_000_000;
   private static final long LONGEST_PAUSE_NANOS = 500_000_000;
 
@@ -145,6 +150,7 @@ public final class Primaries {
     private final Address node;
     private final Channel<CallMessage> channel;
     private final TreeMap<Long, Errand> open = new TreeMap<>();
+    private final ArrayDeque<Errand> unsent = new ArrayDeque<>(0);
 
     Link(Address node) {
       this.node = node;
@@ -152,6 +158,10 @@ public final class Primaries {
     }
 
     void send(Errand errand) {
+      if (open.size() >= OPEN_AT_A_NODE) {
+        unsent.add(errand);
+        return;
+      }
       open.put(++lastTag, errand);
       errand.timer =
           env.schedule(attemptNanos(errand.failures), () -> end("no answer from " + node));
@@ -161,7 +171,11 @@ public final class Primaries {
     @Override
     public void onMessage(Channel<CallMessage> from, CallMessage message) {
       if (message instanceof Response response && open.containsKey(response.tag())) {
-        open.remove(response.tag()).onResponse(response);
+        Errand answered = open.remove(response.tag());
+        if (!unsent.isEmpty()) {
+          send(unsent.remove());
+        }
+        answered.onResponse(response);
       }
     }
 
@@ -175,6 +189,9 @@ public final class Primaries {
       links.remove(node, this);
       while (!open.isEmpty()) {
         open.pollFirstEntry().getValue().onResponse(noAnswer(reason));
+      }
+      while (!unsent.isEmpty()) {
+        unsent.remove().onResponse(noAnswer(reason));
       }
     }
   }

@@ -76,6 +76,7 @@ public final class StationPoll {
     private final Consumer<List<Station>> then;
     private final Consumer<String> failed;
     private int open = partitions;
+    private int pausing;
     private boolean isOver;
 
     private Round(
@@ -120,7 +121,13 @@ public final class StationPoll {
     private void onStation(int partition, Station station) {
       stations[partition] = station;
       if (!isDone.test(partition, station)) {
-        env.schedule(Math.max(PAUSE_NANOS, PAUSE_NANOS_PER_PARTITION * open), () -> ask(partition));
+        pausing++;
+        env.schedule(
+            Math.max(PAUSE_NANOS, PAUSE_NANOS_PER_PARTITION * pausing),
+            () -> {
+              pausing--;
+              ask(partition);
+            });
       } else if (--open == 0 && !isOver) {
         isOver = true;
         then.accept(List.of(stations));

@@ -1,0 +1,109 @@
+package dev.understudy.cli.backup;
+
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Codec;
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.protocol.wire.Records;
+import dev.understudy.state.snapshot.Frames;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Files that each hold many small partitions' states, end to end, and then their list. An instance
+ * finds the states of one backup, whether they are in a pack or not.
+ */
+final class Packs {
+  static final String NAME = "partitions-[0-9]{1,9}-[0-9a-f]{16}\\.pack";
+
+  private static final Codec<List<Listed>> LIST = Records.listOf(Records.codec(Listed.class));
+
+  private final BackupDirectory directory;
+  private final Map<Listed, SnapshotFile> packed = new HashMap<>();
+
+  /** A state, which begins where the one before it ends. */
+  record Listed(int partition, BackupManifest.Part part) {}
+
+  /**
+   * Reads the lists of a backup's packs.
+   *
+   * @param needsAll whether to refuse one that is missing or damaged, and not only its states
+   */
+  Packs(BackupDirectory directory, BackupManifest backup, boolean needsAll) throws IOException {
+    this.directory = directory;
+    for (String name : backup.packs()) {
+      try {
+        packed.putAll(read(SavedBackup.requirePresent(directory.path().resolve(name))));
+      } catch (IllegalArgumentException unusable) {
+        if (needsAll) {
+          throw unusable;
+        }
+      }
+    }
+  }
+
+  SnapshotFile fileOf(int partition, BackupManifest.Part part) {
+    SnapshotFile found = packed.get(new Listed(partition, part));
+    return found != null ? found : directory.file(partition, part.position());
+  }
+
+  /** Ends a file of those states with their list, and returns the name that it is to have. */
+  static String finish(Path draft, List<Listed> states) throws IOException {
+    long offset = Files.size(draft);
+    Encoder end = new Encoder(256);
+    Frames.append(end, offset, out -> LIST.encode(states, out));
+    byte[] bytes = end.putLong(offset).toBytes();
+    Files.write(draft, bytes, StandardOpenOption.APPEND);
+    return "partitions-%s-%s.pack"
+        .formatted(
+            states.get(0).partition,
+            HexFormat.of().formatHex(SnapshotFile.sha256().digest(bytes), 0, Long.BYTES));
+  }
+
+  static Map<Listed, SnapshotFile> read(Path pack) throws IOException {
+    Map<Listed, SnapshotFile> files = new HashMap<>();
+    long offset = 0;
+    for (Listed each : listOf(pack)) {
+      files.put(
+          each,
+          new SnapshotFile(pack, each.partition, each.part.position(), offset, each.part.bytes()));
+      offset += each.part.bytes();
+    }
+    return files;
+  }
+
+  private static List<Listed> listOf(Path pack) throws IOException {
+    try (FileChannel channel = FileChannel.open(pack)) {
+      long end = channel.size() - Long.BYTES;
+      long offset = end < 0 ? -1 : new Decoder(bytesAt(channel, end, Long.BYTES)).getLong();
+      List<List<Listed>> lists = new ArrayList<>(1);
+      if (offset >= 0 && offset < end && end - offset < Integer.MAX_VALUE) {
+        Frames.read(
+            bytesAt(channel, offset, (int) (end - offset)),
+            offset,
+            (bytes, at, length) ->
+                lists.add(LIST.fromBytes(Arrays.copyOfRange(bytes, at, at + length))));
+      }
+      if (lists.isEmpty()) {
+        throw new MalformedException("it does not end with a list");
+      }
+      return lists.get(0);
+    } catch (MalformedException bad) {
+      throw new SnapshotFile.Damaged(pack, String.valueOf(bad.getMessage()));
+    }
+  }
+
+  private static byte[] bytesAt(FileChannel channel, long offset, int length) throws IOException {
+    return Channels.newInputStream(channel.position(offset)).readNBytes(length);
+  }
+}
