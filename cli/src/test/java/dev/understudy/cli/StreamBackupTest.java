@@ -64,7 +64,8 @@ class StreamBackupTest {
     appendToAll(source, "first");
     source.run("backup", "--to", backup).exits(0);
     assertFalse(packsIn(backup).isEmpty());
-    assertEquals(PARTITIONS, source.run("backup", "--to", backup, "--json").json().get("kept").asInt());
+    assertEquals(
+        PARTITIONS, source.run("backup", "--to", backup, "--json").json().get("kept").asInt());
 
     source.down();
     appendToAll(source.up(), "after the restart");

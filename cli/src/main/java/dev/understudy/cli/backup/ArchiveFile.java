@@ -1,6 +1,5 @@
 package dev.understudy.cli.backup;
 
-import org.jspecify.annotations.Nullable;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.process.support.Blocks;
 import dev.understudy.runtime.disk.DurableFiles;
@@ -13,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** An archive that is open for appending, with the file that tells its end. */
 final class ArchiveFile implements AutoCloseable {

@@ -1,6 +1,5 @@
 package dev.understudy.cli.backup;
 
-import dev.understudy.state.machine.RestoreStep.Standing;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.ProgressLine;
 import dev.understudy.env.Address;
@@ -19,6 +18,7 @@ import dev.understudy.state.archive.LogTail;
 import dev.understudy.state.archive.PollTime;
 import dev.understudy.state.archive.ReaderClock;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.machine.RestoreStep.Standing;
 import dev.understudy.state.reach.MemberLocations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -274,7 +274,8 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
   void await(Duration lasting) {
     long beganNanos = System.nanoTime();
     keepUpUntil(() -> System.nanoTime() - beganNanos >= lasting.toNanos());
-    List<Position> ends = partitions.standings(partitions.all()).stream().map(Standing::position).toList();
+    List<Position> ends =
+        partitions.standings(partitions.all()).stream().map(Standing::position).toList();
     keepUpUntil(() -> env.call(() -> hasReached(ends)).join());
     // The first word of each partition may answer a poll from before now.
     for (int round = 0; round < 2; round++) {

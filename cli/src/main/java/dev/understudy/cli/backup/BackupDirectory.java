@@ -1,6 +1,5 @@
 package dev.understudy.cli.backup;
 
-import java.util.Collection;
 import dev.understudy.runtime.disk.DurableFiles;
 import dev.understudy.state.machine.Position;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -58,7 +58,9 @@ record BackupDirectory(Path path) {
     try (Stream<Path> all = Files.list(path)) {
       for (Path file : all.filter(each -> !wanted.contains(each)).toList()) {
         String name = file.getFileName().toString();
-        if (SNAPSHOT.matcher(name).matches() || name.matches(Packs.NAME) || name.matches("log-[0-9]+\\.archive(-end)?")) {
+        if (SNAPSHOT.matcher(name).matches()
+            || name.matches(Packs.NAME)
+            || name.matches("log-[0-9]+\\.archive(-end)?")) {
           Files.delete(file);
         }
       }

@@ -1,7 +1,6 @@
 package dev.understudy.cli.backup;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import java.util.Objects;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.understudy.process.support.Json;
 import dev.understudy.state.machine.Position;
@@ -10,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Says what a backup consists of, or, for one that is under way, which positions it must reach.
@@ -22,7 +22,11 @@ import java.util.List;
  * @param packs the names of the files that several partitions share
  */
 record BackupManifest(
-    String cluster, String began, byte[] schema, List<Part> parts, List<Position> starts,
+    String cluster,
+    String began,
+    byte[] schema,
+    List<Part> parts,
+    List<Position> starts,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> packs) {
   /** It also fixes how {@link Steps} cuts a file, on which a resumed restore relies. */
   private static final int FORMAT = 4;
@@ -52,7 +56,11 @@ record BackupManifest(
     JsonNode format = formatOf(file);
     if (format.asInt() > FORMAT_WITH_PACKS) {
       throw new IllegalArgumentException(
-          file + " has format " + format + ", and this build reads formats up to " + FORMAT_WITH_PACKS);
+          file
+              + " has format "
+              + format
+              + ", and this build reads formats up to "
+              + FORMAT_WITH_PACKS);
     }
     Sealed sealed = Json.read(file, Sealed.class);
     if (sealed.format < 1
@@ -72,7 +80,10 @@ record BackupManifest(
   }
 
   void write(Path file) throws IOException {
-    Json.write(file, new Sealed(packs.isEmpty() ? FORMAT : FORMAT_WITH_PACKS, checksum(), this), BackupDirectory.PRIVATE);
+    Json.write(
+        file,
+        new Sealed(packs.isEmpty() ? FORMAT : FORMAT_WITH_PACKS, checksum(), this),
+        BackupDirectory.PRIVATE);
   }
 
   /** Tells this backup from others, and is never 0. */

@@ -1,10 +1,5 @@
 package dev.understudy.cli.backup;
 
-import java.util.function.IntFunction;
-import java.util.function.Consumer;
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.Optional;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.runtime.disk.DurableFiles;
 import dev.understudy.service.schema.Schema;
@@ -16,13 +11,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -136,7 +136,8 @@ public final class BackupWriter {
         .collect(Collectors.toSet());
   }
 
-  private boolean isIntact(int partition, BackupManifest.Part listed, Packs packs) throws IOException {
+  private boolean isIntact(int partition, BackupManifest.Part listed, Packs packs)
+      throws IOException {
     SnapshotFile file = packs.fileOf(partition, listed);
     SnapshotFile.Contents contents = contentsOf(file);
     boolean isIntact = contents != null && contents.part().equals(listed);
@@ -196,7 +197,10 @@ public final class BackupWriter {
       SnapshotFile twin = directory.file(draft.partition(), draft.position());
       // An earlier leg may list that very file, and another replica's bytes would differ.
       SnapshotFile.Contents there = contentsOf(twin);
-      all.add(there == null ? putInPlace(List.of(draft.alone())).get(0) : new Saved(twin, there.part()));
+      all.add(
+          there == null
+              ? putInPlace(List.of(draft.alone())).get(0)
+              : new Saved(twin, there.part()));
       savedAgain.add(twin.path());
     }
     DurableFiles.sync(directory.path());
@@ -305,7 +309,10 @@ public final class BackupWriter {
         };
     accept.accept(
         sweep
-            .run("checking what is saved", atOnce, at -> keep(candidates.getOrDefault(at, List.of())))
+            .run(
+                "checking what is saved",
+                atOnce,
+                at -> keep(candidates.getOrDefault(at, List.of())))
             .stream()
             .flatMap(Optional::stream)
             .toList());

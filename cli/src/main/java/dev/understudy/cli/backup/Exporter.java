@@ -1,8 +1,5 @@
 package dev.understudy.cli.backup;
 
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import dev.understudy.state.archive.LogMessage;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.process.support.Json;
 import dev.understudy.protocol.wire.MalformedException;
@@ -13,6 +10,7 @@ import dev.understudy.service.events.StoredEvent;
 import dev.understudy.service.rows.SystemGroups;
 import dev.understudy.service.rows.TimerRow;
 import dev.understudy.service.schema.Shape;
+import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.mail.OutboxTable;
 import dev.understudy.state.saved.HeapRows;
@@ -26,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes every row or saved state as a line of JSON, one whole partition after another. */

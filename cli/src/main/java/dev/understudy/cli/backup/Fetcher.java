@@ -1,12 +1,5 @@
 package dev.understudy.cli.backup;
 
-import java.util.concurrent.Semaphore;
-import dev.understudy.state.archive.LogMessage;
-import dev.understudy.state.copy.Bundle;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.LinkedHashSet;
-import java.util.function.IntFunction;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.env.Address;
 import dev.understudy.env.Completion;
@@ -16,6 +9,8 @@ import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.runtime.Halt;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
+import dev.understudy.state.archive.LogMessage;
+import dev.understudy.state.copy.Bundle;
 import dev.understudy.state.copy.Copies;
 import dev.understudy.state.copy.CopySettings;
 import dev.understudy.state.copy.Snapshots;
@@ -29,14 +24,19 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes full copies as a node would, at the pace of their senders, and puts them into files. */

@@ -11,7 +11,6 @@ import dev.understudy.state.reach.KeyJob;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +20,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 
 /** Lists every key that has rows, and then runs a {@link KeyJob} for them. */
 public final class ForEach implements KeyJob.Listener {
@@ -113,7 +111,11 @@ public final class ForEach implements KeyJob.Listener {
     PartitionSweep sweep = new PartitionSweep(some.size());
     try (Fetcher fetcher = new Fetcher(partitions, scratch, copiesAtOnce, sweep)) {
       AtomicLong keys = new AtomicLong();
-      fetcher.forEach("listing the keys", some, partitions.ends(some), copy -> keys.addAndGet(list(lists, copy)));
+      fetcher.forEach(
+          "listing the keys",
+          some,
+          partitions.ends(some),
+          copy -> keys.addAndGet(list(lists, copy)));
       return keys.get();
     }
   }

@@ -1,7 +1,7 @@
 package dev.understudy.cli.backup;
 
-import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Codec;
+import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.protocol.wire.Records;

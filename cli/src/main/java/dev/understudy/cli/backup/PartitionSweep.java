@@ -1,19 +1,19 @@
 package dev.understudy.cli.backup;
 
 import dev.understudy.cli.support.Failure;
-import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import dev.understudy.cli.support.ProgressLine;
 import dev.understudy.process.support.Waiting;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
 
 /** Does a job for every partition, a few at a time, and shows how far it has come. */
 final class PartitionSweep {

@@ -1,14 +1,5 @@
 package dev.understudy.cli.backup;
 
-import java.util.function.BiFunction;
-import java.util.Objects;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.LinkedHashMap;
-import java.util.Collection;
 import dev.understudy.cli.options.ClusterOptions;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Operations;
@@ -40,13 +31,22 @@ import dev.understudy.state.reach.MemberLocations;
 import dev.understudy.state.reach.Primaries;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -177,7 +177,8 @@ public final class Partitions implements AutoCloseable {
             "asking the primaries",
             env::execute,
             (at, then, failed) ->
-                primaries.read(some.get(at), RestoreStep.bare(0, 0, false), decoding(then), failed));
+                primaries.read(
+                    some.get(at), RestoreStep.bare(0, 0, false), decoding(then), failed));
   }
 
   private static Consumer<byte[]> decoding(Consumer<Standing> then) {

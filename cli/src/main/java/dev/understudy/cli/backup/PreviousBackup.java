@@ -1,10 +1,10 @@
 package dev.understudy.cli.backup;
 
-import dev.understudy.state.archive.LogMessage;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.ProgressLine;
 import dev.understudy.process.support.Waiting;
 import dev.understudy.runtime.disk.DurableFiles;
+import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.machine.Position;
 import java.io.IOException;
 import java.nio.file.Files;

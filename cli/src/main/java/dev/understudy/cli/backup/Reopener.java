@@ -1,6 +1,5 @@
 package dev.understudy.cli.backup;
 
-import java.util.stream.IntStream;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.state.ids.Restoration.Stage;
 import dev.understudy.state.machine.RestoreStep;
@@ -10,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Ends a restore without its backup, so that no partition stays closed. */
 public final class Reopener {

@@ -1,6 +1,5 @@
 package dev.understudy.cli.backup;
 
-import java.util.function.IntFunction;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.schema.UpgradeRules;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -95,7 +95,8 @@ public final class Restorer {
     List<Long> lastSteps = sweep.run("loading", atOnce, at -> load(at, cuts, closed.get(at)));
     IntFunction<RestoreStep> opening = at -> RestoreStep.bare(id, lastSteps.get(at), true);
     List<Standing> opened = partitions.writeAll("opening the partitions", opening);
-    IntStream.range(0, opened.size()).forEach(at -> requireTaken(at, opening.apply(at), opened.get(at)));
+    IntStream.range(0, opened.size())
+        .forEach(at -> requireTaken(at, opening.apply(at), opened.get(at)));
     requireUnspliced();
     return new Report(
         backup.cluster(),

@@ -1,9 +1,5 @@
 package dev.understudy.cli.backup;
 
-import java.nio.channels.FileChannel;
-import java.nio.file.StandardOpenOption;
-import java.util.Set;
-import java.io.EOFException;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.state.archive.ChangesSinceSave;
 import dev.understudy.state.ids.RequestIds;
@@ -12,14 +8,18 @@ import dev.understudy.state.machine.Position;
 import dev.understudy.state.snapshot.Frames;
 import dev.understudy.state.snapshot.SnapshotId;
 import dev.understudy.state.snapshot.SnapshotReader;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -48,7 +48,9 @@ record SnapshotFile(Path path, int partition, Position position, long offset, lo
     Path own = path.resolveSibling("alone-" + partition);
     Set<StandardOpenOption> options =
         Set.of(
-            StandardOpenOption.CREATE, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING);
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.TRUNCATE_EXISTING);
     try (FileChannel from = FileChannel.open(path);
         FileChannel to = FileChannel.open(own, options, BackupDirectory.PRIVATE)) {
       to.transferFrom(from.position(offset), 0, length);
@@ -100,8 +102,7 @@ record SnapshotFile(Path path, int partition, Position position, long offset, lo
   private Contents readRuns(SnapshotReader.RowSink sink) throws IOException {
     SnapshotReader reader = new SnapshotReader(new SnapshotId(partition, position, true));
     try {
-      BackupManifest.Part part =
-          readBlocks((bytes, at, size) -> reader.add(bytes, at, size, sink));
+      BackupManifest.Part part = readBlocks((bytes, at, size) -> reader.add(bytes, at, size, sink));
       return new Contents(part, reader.ids());
     } catch (MalformedException bad) {
       throw new Damaged(path, String.valueOf(bad.getMessage()));

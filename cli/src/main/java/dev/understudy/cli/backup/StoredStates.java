@@ -1,7 +1,5 @@
 package dev.understudy.cli.backup;
 
-import dev.understudy.state.machine.RestoreStep.Standing;
-import java.util.concurrent.atomic.AtomicLong;
 import dev.understudy.api.ServiceException;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.process.support.Json;
@@ -13,6 +11,7 @@ import dev.understudy.service.rows.SystemGroups;
 import dev.understudy.service.schema.UpgradeRules;
 import dev.understudy.state.archive.ChangesSinceSave;
 import dev.understudy.state.machine.CheckStates;
+import dev.understudy.state.machine.RestoreStep.Standing;
 import dev.understudy.state.saved.HeapRows;
 import dev.understudy.state.saved.KeyMachine;
 import dev.understudy.state.saved.Saving;
@@ -28,6 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**

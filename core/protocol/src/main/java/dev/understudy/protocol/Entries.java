@@ -3,6 +3,7 @@ package dev.understudy.protocol;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.protocol.wire.Recoded;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,7 +16,8 @@ import java.util.List;
  * @param array holds them from the offset on for that length. It is never changed, so that commands
  *     can be read in place.
  */
-public record Entries(long term, long firstIndex, int count, byte[] array, int offset, int length) {
+public record Entries(long term, long firstIndex, int count, byte[] array, int offset, int length)
+    implements Recoded<Entries.Whole> {
   /** A run ends with the entry that takes it past this size. */
   public static final int FULL_BYTES = 32 << 10;
 
@@ -26,6 +28,18 @@ public record Entries(long term, long firstIndex, int count, byte[] array, int o
 
   public Entries(long term, long firstIndex, int count, byte[] bytes) {
     this(term, firstIndex, count, bytes, 0, bytes.length);
+  }
+
+  /** A run as archives and messages have it. */
+  public record Whole(long term, long firstIndex, int count, byte[] bytes) {}
+
+  public Entries(Whole run) {
+    this(run.term, run.firstIndex, run.count, run.bytes);
+  }
+
+  @Override
+  public Whole recoded() {
+    return new Whole(term, firstIndex, count, bytes());
   }
 
   /** The entries in an array of their own. That takes a copy only for a {@link Section}'s. */

@@ -55,11 +55,35 @@ public final class Records {
       return Codec.of(
           (value, out) -> out.putVar(Arrays.asList(constants).indexOf(value)),
           in -> choose(constants, in.getVarInt()));
+    } else if (type instanceof Class<?> named && Recoded.class.isAssignableFrom(named)) {
+      return recoding(named, grows);
     } else if (type instanceof Class<?> named && named.isRecord()) {
       RecordCodec codec = new RecordCodec(named, grows);
       return grows ? codec.sized() : codec;
     }
     throw new IllegalArgumentException("no encoding for " + type);
+  }
+
+  private static Codec<Object> recoding(Class<?> type, boolean grows) {
+    try {
+      Class<?> other = type.getMethod("recoded").getReturnType();
+      Constructor<?> constructor = type.getConstructor(other);
+      Codec<Object> codec = forType(other, grows);
+      return Codec.of(
+          (value, out) -> codec.encode(((Recoded<?>) value).recoded(), out),
+          in -> construct(constructor, codec.decode(in)));
+    } catch (NoSuchMethodException missing) {
+      throw new IllegalArgumentException(
+          type + " cannot be made of what it is encoded as", missing);
+    }
+  }
+
+  private static Object construct(Constructor<?> constructor, Object... values) {
+    try {
+      return constructor.newInstance(values);
+    } catch (ReflectiveOperationException invalid) {
+      throw new MalformedException("invalid " + constructor.getName() + ": " + invalid.getCause());
+    }
   }
 
   /** The choice at a position that came from the input. */
@@ -148,12 +172,7 @@ public final class Records {
           values[i] = field.codec.decode(from);
         }
       }
-      try {
-        return constructor.newInstance(values);
-      } catch (ReflectiveOperationException invalid) {
-        throw new MalformedException(
-            "invalid " + constructor.getName() + ": " + invalid.getCause());
-      }
+      return construct(constructor, values);
     }
   }
 }

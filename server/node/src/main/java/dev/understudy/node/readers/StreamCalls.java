@@ -8,7 +8,6 @@ import dev.understudy.node.replica.protocol.ReplicaHost;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
-import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.Section;
 import dev.understudy.state.PartitionCalls;
 import dev.understudy.state.ReplicatedState;
@@ -16,7 +15,6 @@ import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.machine.Position;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
@@ -112,17 +110,18 @@ final class StreamCalls {
     for (int place = 0; place < seek.partitions().size(); place++) {
       LogMessage.Reached reached = seek.partitions().get(place);
       Position has = reached.position();
-      PartitionCalls.InStream state =
-          config.partitions().contains(reached.partition()) ? stateOf(reached.partition()) : null;
-      if (state == null || !state.canRunAfter(0)) {
+      if (!config.partitions().contains(reached.partition())
+          || !stateOf(reached.partition()).canRunAfter(0)) {
         continue;
-      } else if (config.forcedAt() > has.term()) {
+      }
+      PartitionCalls.InStream state = stateOf(reached.partition());
+      if (config.forcedAt() > has.term()) {
         search.addForked(place);
       } else if (has.index() < state.appliedIndex()) {
         search.addMissing(place);
       } else if (has.equals(new Position(state.appliedIndex(), state.appliedTerm()))) {
         current.addComplete(place);
-      } else if (has.index() == state.appliedIndex() || applied >= log.committedIndex()) {
+      } else {
         search.addForked(place);
       }
     }
@@ -144,15 +143,16 @@ final class StreamCalls {
   }
 
   private void searchEnded(SectionSearch search, LogMessage.Seek seek) {
-    Map<Integer, PartitionRanges> ended = Map.of();
-    ended.forEach(
-        (number, partitions) -> {
-          if (!partitions.contains(number)
-              && seek.partitions().stream()
-                  .anyMatch(each -> partitions.contains(each.partition()))) {
-            addCommitted(search, number);
-          }
-        });
+    host.endedLogs
+        .partitions()
+        .forEach(
+            (number, partitions) -> {
+              if (!partitions.contains(number)
+                  && seek.partitions().stream()
+                      .anyMatch(each -> partitions.contains(each.partition()))) {
+                addCommitted(search, number);
+              }
+            });
     search.goOn();
   }
 

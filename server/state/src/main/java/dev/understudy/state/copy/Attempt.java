@@ -1,12 +1,12 @@
 package dev.understudy.state.copy;
 
-import java.util.List;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One try at fetching a partition from one source. The receiver sets the pace by giving credit. */

@@ -1,8 +1,8 @@
 package dev.understudy.state.copy;
 
-import java.util.List;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Family;
+import java.util.List;
 
 /**
  * One attempt at one copy, on a connection of its own: fetch, offer, have, and then blocks, ballast

@@ -1,7 +1,7 @@
 package dev.understudy.state.copy;
 
-import java.util.List;
 import dev.understudy.env.Completion;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package dev.understudy.state.reach;
 
-import java.util.ArrayDeque;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
@@ -15,6 +14,7 @@ import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.machine.Transition;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

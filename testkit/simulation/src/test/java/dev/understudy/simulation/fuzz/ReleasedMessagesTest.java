@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import dev.understudy.protocol.wire.Family;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -127,15 +128,21 @@ class ReleasedMessagesTest {
       lines.add(line.toString());
     } else if (type instanceof Class<?> named && named.isRecord()) {
       StringBuilder line = new StringBuilder(nameOf(named) + ":");
-      for (RecordComponent part : named.getRecordComponents()) {
+      for (RecordComponent part : encodedPartsOf(named)) {
         String mark = part.getAnnotatedType().isAnnotationPresent(Nullable.class) ? "?" : "";
         line.append(" %s%s %s;".formatted(nameOf(part.getGenericType()), mark, part.getName()));
       }
       if (lines.add(line + (frozen ? "." : ""))) {
-        Stream.of(named.getRecordComponents())
-            .forEach(part -> describe(part.getGenericType(), frozen));
+        Stream.of(encodedPartsOf(named)).forEach(part -> describe(part.getGenericType(), frozen));
       }
     }
+  }
+
+  private static RecordComponent[] encodedPartsOf(Class<?> type) {
+    return ReflectionSupport.findMethod(type, "recoded")
+        .<Class<?>>map(Method::getReturnType)
+        .orElse(type)
+        .getRecordComponents();
   }
 
   private static String nameOf(Type type) {
