@@ -4,6 +4,8 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.stream.Stream;
+import java.util.Arrays;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.operations.OperatorMessage.Recover;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
@@ -17,12 +19,13 @@ class TornStreamsTest {
   private static final List<String> USERS = IntStream.range(0, 20).mapToObj(n -> "u" + n).toList();
   private static final int ROUNDS = 10;
 
-  private static Story story() {
-    return new Story(1, "settings.store", "disk", "fleet.partitions", 8, "settings.streams", 1);
+  private static Story story(Object... keysAndValues) {
+    Object[] usual = {"settings.store", "disk", "fleet.partitions", 8, "settings.streams", 1};
+    return new Story(1, Stream.of(usual, keysAndValues).flatMap(Arrays::stream).toArray());
   }
 
   /** Its memtables are flushed all the time, and its log never asks for a checkpoint. */
-  private static int tearABackup(Story story) {
+  private static int storeAheadOnABackup(Story story) {
     int torn = story.backups().get(0);
     story.stop(torn, Machine::kill);
     story.cluster.ownStateSettings.put(torn, StateSettings.DEFAULTS.withWriteBackBytes(4096));
@@ -33,6 +36,11 @@ class TornStreamsTest {
         story.client.send("append", user, user + "-" + round + "x".repeat(300)).result();
       }
     }
+    return torn;
+  }
+
+  private static int tearABackup(Story story) {
+    int torn = storeAheadOnABackup(story);
     story.run(ofSeconds(3));
     story.stop(torn, Machine::kill);
     story.damage(torn, "u3-1x");
@@ -41,6 +49,22 @@ class TornStreamsTest {
 
   private static int messagesOf(Story story, String user) {
     return ((List<?>) story.client.send("list", user, 100).result()).size();
+  }
+
+  @Test
+  void aRestartedLastMemberGivesACopyBeforeAnythingCommits() {
+    try (Story story = story("settings.min_copies", 2)) {
+      int last = storeAheadOnABackup(story);
+      List<Integer> others = IntStream.range(0, 3).filter(node -> node != last).boxed().toList();
+      // Its log has yet to note the commit point, which the store's list is then ahead of.
+      story.stop(last, Machine::kill);
+      others.forEach(story::wipe);
+
+      story.start(last);
+      others.forEach(story::start);
+
+      assertEquals(ROUNDS + 1L, story.client.send("append", USERS.get(0), "on").result());
+    }
   }
 
   /** Starting empty would give up writes of which the log has yet to get a second copy. */

@@ -141,6 +141,9 @@ public final class Replica extends Warmable {
       // missed.
       restartAt(keptIndex());
       applyCommitted();
+    } else if (state.appliedIndex() < state.reachedIndex()) {
+      // A stream gives no copy until it has replayed this far, and a commit may depend on one.
+      applyCommitted();
     }
   }
 
