@@ -39,6 +39,9 @@ import picocli.CommandLine.Option;
 final class ClusterUpCommand implements Callable<Integer> {
   private static final int PARTITIONS_PER_NODE = 75;
 
+  /** In streams they cost next to nothing, and let a cluster grow to a hundred nodes. */
+  private static final int PARTITIONS_IN_STREAMS = 7200;
+
   @Option(
       names = "--dir",
       required = true,
@@ -67,7 +70,7 @@ final class ClusterUpCommand implements Callable<Integer> {
   @Option(names = "--managers", paramLabel = "M", description = "Default: 3.")
   private @Nullable Integer managers;
 
-  @Option(names = "--partitions", paramLabel = "P", description = "Default: 75 for each node.")
+  @Option(names = "--partitions", paramLabel = "P", description = "Default: 75 for each node. With streams at least 7200, if all rows belong to keys.")
   private @Nullable Integer partitions;
 
   @Option(names = "--replicas", paramLabel = "N", description = "Default: 3.")
@@ -188,13 +191,14 @@ final class ClusterUpCommand implements Callable<Integer> {
         Ranges.require("--zones", Objects.requireNonNullElse(zones, 1), 1, Math.max(1, nodeCount));
     int managerCount = Objects.requireNonNullElse(managers, 3);
     int loops = launch.loopsOr(1, launch.tuning.settings());
+    Launch first = launch.over(Launch.of(launch.tuning.settings()).withFaults(faults));
     ClusterLayout shape =
         new ClusterLayout(
             nodeCount,
             Objects.requireNonNullElse(racks, Math.min(usualRacks(zoneCount), nodeCount)),
             zoneCount,
             managerCount,
-            Objects.requireNonNullElse(partitions, PARTITIONS_PER_NODE * nodeCount),
+            Objects.requireNonNullElseGet(partitions, () -> usualPartitions(first, nodeCount)),
             Objects.requireNonNullElse(replicas, 3),
             loops,
             launch.port != null ? launch.port : FreePorts.firstOf(managerCount + nodeCount * loops),
@@ -202,8 +206,16 @@ final class ClusterUpCommand implements Callable<Integer> {
             Objects.requireNonNullElse(hosts, ClusterLayout.LOOPBACK),
             Objects.requireNonNullElse(managerHosts, 0),
             Objects.requireNonNullElse(index, 0));
-    return ClusterFile.describing(
-        shape, launch.over(Launch.of(launch.tuning.settings()).withFaults(faults)), nodeCount);
+    return ClusterFile.describing(shape, first, nodeCount);
+  }
+
+  /** What the keys of a partition share, each partition would have again. */
+  private int usualPartitions(Launch first, int nodeCount) {
+    boolean areCheap =
+        first.store() == StoreKind.DISK
+            && Tuning.wantsStreams(launch.tuning.settings())
+            && first.serviceOptions().bind().description().hasOnlyRowsOfKeys();
+    return Math.max(areCheap ? PARTITIONS_IN_STREAMS : 0, PARTITIONS_PER_NODE * nodeCount);
   }
 
   private static int usualRacks(int zones) {

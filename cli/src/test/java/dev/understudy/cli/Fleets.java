@@ -75,7 +75,8 @@ public final class Fleets {
         new DiskStatus(nodes * 4_000_000_000L, nodes * 6_000_000_000L, nodes * 256_000_000L),
         0,
         Standby.NONE,
-        new CommitWaits(1000, 4_200_000, 310_000));
+        new CommitWaits(1000, 4_200_000, 310_000),
+ 0);
   }
 
   private static NodeStatus node(int id, int racks, String state) {

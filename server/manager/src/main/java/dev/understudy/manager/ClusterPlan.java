@@ -18,10 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param expectedNodes the partitions are laid out once this many nodes (loops) have registered
  * @param minCopies 1 lets a partition go on with one copy when no other node is alive; 2 does not
- * @param streams how many streams share out the partitions, or 0 for a log to each. With about 16
- *     for each loop, a node's work no longer follows its partitions. It is off because streams
- *     cannot yet be divided, archived or followed by a standby; turn it on only to measure and
- *     test. See the journal's streams.md.
+ * @param streams how many streams share out the partitions at first, or 0 for a log to each
  */
 public record ClusterPlan(
     int partitions,
@@ -32,6 +29,16 @@ public record ClusterPlan(
     int streams) {
   public static final int MAX_PARTITIONS = Partitioning.MAX_PARTITIONS;
   public static final int MAX_REPLICAS = 5;
+
+  /**
+   * Whether a new cluster gets streams unasked, so that a node's work does not follow its
+   * partitions. It is off until the searches and the audit with streams are clean. See the
+   * journal's streams.md.
+   */
+  public static final boolean STREAMS_BY_DEFAULT = false;
+
+  /** Enough to balance a loop's load in slices of 6%, and to spread its roles when it fails. */
+  private static final int STREAMS_PER_LOOP = 16;
 
   public ClusterPlan {
     require("partitions", partitions, 1, MAX_PARTITIONS);
@@ -59,6 +66,12 @@ public record ClusterPlan(
 
   public ClusterPlan(int partitions, int replicas, int expectedNodes) {
     this(partitions, replicas, expectedNodes, 1, Layout.DEFAULT_COPYSETS, 0);
+  }
+
+  /** There are none where they would be no fewer than the partitions. */
+  public static int usualStreams(int partitions, int loops) {
+    long streams = (long) STREAMS_PER_LOOP * loops;
+    return streams < partitions ? (int) streams : 0;
   }
 
   /** How many configurations it begins with: one for each stream, or else for each partition. */

@@ -273,7 +273,7 @@ public final class Manager {
   /** Keeps offering the plan to whichever manager leads, until one is committed. */
   private void found(ClusterPlan plan) {
     if (state.hasPlan()) {
-      if (!state.plan().equals(plan)) {
+      if (!state.plan().withoutStreams().equals(plan.withoutStreams())) {
         env.log(Environment.Level.WARN, "the cluster exists, and keeps its " + state.plan());
       }
       return;

@@ -14,10 +14,17 @@ public record FixedSettings(Map<String, Integer> inForce) {
 
   /** None until the cluster has been created. */
   public static FixedSettings of(Status status) {
-    return status.minCopies() == 0
-        ? NONE
-        : new FixedSettings(
-            Map.of("min_copies", status.minCopies(), "copysets", status.copysets()));
+    if (status.minCopies() == 0) {
+      return NONE;
+    }
+    Map<String, Integer> fixed = new TreeMap<>();
+    fixed.put("min_copies", status.minCopies());
+    fixed.put("copysets", status.copysets());
+    // Until the layout the count may still fall to 0, and any larger one means a stream for each.
+    if (status.streams() < status.partitions()) {
+      fixed.put("streams", status.streams());
+    }
+    return new FixedSettings(fixed);
   }
 
   /** Has a manager raise an alarm, once it knows its cluster, if it was started with others. */

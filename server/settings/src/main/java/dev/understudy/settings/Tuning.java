@@ -95,12 +95,19 @@ public final class Tuning {
   public static ClusterPlan plan(
       Settings settings, int partitions, int replicas, int expectedNodes) {
     ClusterPlan usual = new ClusterPlan(partitions, replicas, expectedNodes);
+    int usualStreams = wantsStreams(settings) ? ClusterPlan.usualStreams(partitions, expectedNodes) : 0;
     return new ClusterPlan(
         partitions,
         replicas,
         expectedNodes,
         settings.count("min_copies", usual.minCopies()),
         settings.count("copysets", usual.copysetsPerNode()),
-        Math.min(partitions, settings.count("streams", usual.streams())));
+        Math.min(partitions, settings.count("streams", usualStreams)));
+  }
+
+  /** Whether a new cluster with many partitions gets streams. */
+  public static boolean wantsStreams(Settings settings) {
+    return settings.count("streams", ClusterPlan.STREAMS_BY_DEFAULT ? 1 : 0) > 0
+        && settings.text("store", "disk").equals("disk");
   }
 }

@@ -28,6 +28,10 @@ public interface NodeState {
   /** A partition's state. It opens lazily, and is busy until it has. */
   PartitionState partition(int partition);
 
+  default boolean takesStreams() {
+    return false;
+  }
+
   /**
    * Says that those partitions go by that number from now on: a stream's, or a lone partition's
    * own. {@link #partition} then gives the state that applies its log, and the listener hears of it

@@ -218,6 +218,11 @@ public final class NodeStates implements NodeState {
   }
 
   @Override
+  public boolean takesStreams() {
+    return engine instanceof StreamEngine;
+  }
+
+  @Override
   public void onStream(int stream, PartitionRanges ofStream) {
     streams();
     Objects.requireNonNull(regrouped).onOwner(stream, ofStream);

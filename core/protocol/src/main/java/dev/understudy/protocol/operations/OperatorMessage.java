@@ -151,7 +151,7 @@ public sealed interface OperatorMessage {
    * @param unavailable partitions with no live primary, or one that waits for absent nodes
    * @param alone partitions that take writes on one disk although they should have more
    * @param restoring partitions that would serve, but that a restore or a standby has closed
-   * @param minCopies as the cluster was created, like {@code copysets}
+   * @param minCopies as the cluster was created, like {@code copysets} and {@code streams}
    * @param leader the leading manager's id
    * @param reconfigurations changes to partitions since the cluster was laid out
    * @param fullCopies finished copies as nodes report them; a new leader counts afresh
@@ -199,7 +199,8 @@ public sealed interface OperatorMessage {
       DiskStatus disk,
       int nearlyFull,
       Standby standby,
-      CommitWaits commitWaits)
+      CommitWaits commitWaits,
+      int streams)
       implements Reply {}
 
   record ManagerStatus(int id, Address address, boolean voter, boolean reachable, int zone) {}

@@ -118,6 +118,7 @@ public sealed interface ReportMessage {
    * @param behindProof whether the disk lacks something that its proof says it had synced
    * @param showingTheirEnds the damaged logs that still show where they ended
    * @param inStreams the partitions of the streams that it holds, which may have ended long ago
+   * @param takesStreams whether its build and its store can hold a stream
    */
   record Register(
       long replacedBoot,
@@ -133,7 +134,8 @@ public sealed interface ReportMessage {
       List<Integer> held,
       List<Integer> damaged,
       List<Integer> showingTheirEnds,
-      @Nullable PartitionRanges inStreams)
+      @Nullable PartitionRanges inStreams,
+      boolean takesStreams)
       implements ReportMessage, FromNode {
     @Override
     public String toString() {

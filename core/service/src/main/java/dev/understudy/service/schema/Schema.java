@@ -111,6 +111,11 @@ public record Schema(
     return state.equals(Shape.VOID);
   }
 
+  /** Whether that is known without a look at the rows. */
+  public boolean hasOnlyRowsOfKeys() {
+    return groupsAreKeys || keyState() != null;
+  }
+
   /** For whatever needs to know what a key owns, in a service that does not use a store. */
   public String sharedStateComplaint() {
     return name

@@ -376,6 +376,7 @@ public final class Planner {
   private boolean layOutIfDue(Round round) {
     if (state.isLaidOut()
         || !round.batch.removedNodes.isEmpty()
+        || round.batch.plan != null
         || fleet.views().size() < state.plan().expectedNodes()
         || awaitsLevelOfStreams()) {
       return false;

@@ -128,6 +128,9 @@ final class Registrar {
       }
       objection = view.name() + " is already running, at " + view.record().address();
     }
+    if (objection == null && !form.takesStreams() && !link.life().isLogKeeper()) {
+      objection = doWithoutStreams(round);
+    }
     if (objection != null) {
       reject(link, objection, round);
       return true;
@@ -140,6 +143,17 @@ final class Registrar {
     // In the same batch, or the news that has waited for the node would reach it first.
     answer(link, form, round);
     return true;
+  }
+
+  /** A manager cannot know the nodes' store when it creates a cluster. Returns why it is too late. */
+  private @Nullable String doWithoutStreams(Round round) {
+    if (state.plan().streams() == 0) {
+      return null;
+    } else if (state.isLaidOut() || state.isLayingOut() || round.batch.layout != null) {
+      return "this cluster has streams, which need the disk store";
+    }
+    round.batch.plan = state.plan().withoutStreams().with(0);
+    return null;
   }
 
   @Nullable String objectionTo(byte[] schema, Round round) {

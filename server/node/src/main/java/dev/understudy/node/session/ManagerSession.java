@@ -1,5 +1,6 @@
 package dev.understudy.node.session;
 
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.log.NodeLog;
@@ -121,7 +122,7 @@ public final class ManagerSession implements Managers {
             switchboard,
             log,
             state,
-            new NodeProfile(schema, loops, rack, self),
+            new NodeProfile(schema, loops, rack, self, state.takesStreams() && env.buildLevel() >= Levels.THIRD),
             distinct,
             listener);
     switchboard.identify(log.cluster(), log.self());

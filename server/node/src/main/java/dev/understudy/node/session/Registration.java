@@ -100,7 +100,7 @@ final class Registration {
             node.damagedPartitions().stream()
                 .filter(each -> log.partition(each).endBeforeDamage() != null)
                 .toList(),
-            inStreams()));
+            inStreams(), identity.takesStreams()));
   }
 
   private @Nullable PartitionRanges inStreams() {
