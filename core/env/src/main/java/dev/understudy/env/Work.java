@@ -24,6 +24,10 @@ public enum Work {
   FREEZE,
   /** A node takes another role in a partition. */
   ROLE,
+  /** A primary brings a partition of a stream into use, and later lets it rest. */
+  PARTITION_USE,
+  /** A new primary finds that a partition of a stream has nothing to do. */
+  PARTITION_LOOK,
   /** The leading manager reviews a partition. */
   DECISION,
   /** A manager applies a partition's configuration. */

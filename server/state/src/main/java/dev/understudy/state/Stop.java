@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
  * gives nothing up until another replica's state has arrived.
  *
  * @param reason for an operator, who is told the partition besides
+ * @param onlyPartitions how many of a stream's partitions have wholly stopped, or 0 if it is not about single ones
  */
-public record Stop(String reason, Extent extent, boolean hasFailedARead) {
+public record Stop(String reason, Extent extent, boolean hasFailedARead, int onlyPartitions) {
   /** How much of the state is out of use. */
   public enum Extent {
     WHOLE,
@@ -28,6 +29,10 @@ public record Stop(String reason, Extent extent, boolean hasFailedARead) {
   /** Whether it is worth a copy. */
   public boolean lasts() {
     return extent != Extent.PART_FOR_NOW;
+  }
+
+  public Stop(String reason, Extent extent, boolean hasFailedARead) {
+    this(reason, extent, hasFailedARead, 0);
   }
 
   public Stop(String reason) {

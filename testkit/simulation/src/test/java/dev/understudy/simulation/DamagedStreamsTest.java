@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.protocol.operations.OperatorMessage.Status;
 import dev.understudy.client.Outcome;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Partitioning;
@@ -112,6 +113,9 @@ class DamagedStreamsTest {
         }
       }
       assertTrue(refused > 0 && refused < 50, refused + " were refused");
+      Status status = new StoryOperator(story).status();
+      assertTrue(status.unavailable() > 0 && status.unavailable() <= refused, status.toString());
+      assertEquals(40, status.serving() + status.unavailable());
     }
   }
 

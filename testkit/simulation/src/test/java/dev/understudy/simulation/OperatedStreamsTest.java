@@ -76,6 +76,16 @@ class OperatedStreamsTest {
     }
   }
 
+  /** Its managers cannot know the store when they create it. */
+  @Test
+  void aClusterWhoseNodesHaveTheMemoryStoreDoesWithoutStreams() {
+    try (Story story =
+        new Story(1, "settings.store", "memory", "fleet.partitions", 60, "settings.streams", 3)) {
+      assertEquals(1L, story.client.append("served"));
+      assertEquals(0, new StoryOperator(story).status().streams());
+    }
+  }
+
   @Test
   void rebuiltManagersKnowTheStreams() {
     try (Story story = story(3)) {

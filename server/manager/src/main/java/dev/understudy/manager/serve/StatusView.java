@@ -114,9 +114,9 @@ public final class StatusView {
         raft.cluster(),
         state.isLaidOut() ? state.plan().partitions() : 0,
         replicas,
-        state.entries().stream().mapToInt(entry -> serving(entry, inDoubt)).sum() - restoring,
+        state.entries().stream().mapToInt(entry -> serving(entry, inDoubt)).sum() - restoring - impasses().mapToInt(StoppedReplica::onlyPartitions).sum(),
         state.underReplicated(),
-        count(unavailable.stream()) + impasses(),
+        count(unavailable.stream()) + impasses().mapToInt(this::partitionsBlockedBy).sum(),
         alone,
         restoring,
         state.hasPlan() ? state.plan().minCopies() : 0,
@@ -152,7 +152,8 @@ public final class StatusView {
         standby(),
         liveReports()
             .map(ReportMessage.Report::commitWaits)
-            .reduce(CommitWaits.NONE, CommitWaits::plus));
+            .reduce(CommitWaits.NONE, CommitWaits::plus),
+ state.hasPlan() ? state.plan().streams() : 0);
   }
 
   /** How many partitions they govern. */
@@ -679,13 +680,17 @@ public final class StatusView {
   }
 
   /** Partitions that have a primary, but refuse every call until an operator resumes them. */
-  private int impasses() {
-    return count(
-        state.entries().stream()
-            .map(entry -> reportOf(entry.record().node()))
-            .filter(Objects::nonNull)
-            .flatMap(report -> report.stopped().stream())
-            .filter(each -> each.blocksPartition() && state.hasConfig(each.partition()))
-            .map(each -> state.config(each.partition())));
+  private Stream<StoppedReplica> impasses() {
+    return state.entries().stream()
+        .map(entry -> reportOf(entry.record().node()))
+        .filter(Objects::nonNull)
+        .flatMap(report -> report.stopped().stream())
+        .filter(each -> each.blocksPartition() && state.hasConfig(each.partition()));
+  }
+
+  private int partitionsBlockedBy(StoppedReplica impasse) {
+    return impasse.onlyPartitions() > 0
+        ? impasse.onlyPartitions()
+        : count(Stream.of(state.config(impasse.partition())));
   }
 }

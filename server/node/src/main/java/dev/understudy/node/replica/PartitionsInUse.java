@@ -1,5 +1,6 @@
 package dev.understudy.node.replica;
 
+import dev.understudy.env.Work;
 import dev.understudy.node.replica.due.SystemWork;
 import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.state.PartitionCalls;
@@ -76,6 +77,7 @@ final class PartitionsInUse {
   private PartitionInStream wake(int at, PartitionCalls.InStream state, int partition) {
     long untilMillis = isBlank(state) ? SystemWork.NEVER : idleUntilMillis[at];
     PartitionInStream woken = new PartitionInStream(stream, partition, state, untilMillis);
+    node.parts.env().did(Work.PARTITION_USE);
     used[at] = woken;
     woken.writes.resume(
         new Writes.Numbering(
@@ -173,6 +175,7 @@ final class PartitionsInUse {
       }
       return WAKING_COST;
     }
+    node.parts.env().did(Work.PARTITION_LOOK);
     idleUntilMillis[at] = SystemWork.NEVER;
     withoutIds.set(at, isBlank || withoutIds.get(at));
     return 1;

@@ -301,7 +301,14 @@ public final class StreamState implements LiveState {
     if (inheritance != null && inheritance.stop != null) {
       return inheritance.stop;
     }
-    return flawed.isEmpty() && behind.isEmpty() ? null : worstOf(troubled().map(this::stopOf));
+    Stop worst = flawed.isEmpty() && behind.isEmpty() ? null : worstOf(troubled().map(this::stopOf));
+    return worst == null
+        ? null
+        : new Stop(
+            worst.reason(),
+            worst.extent(),
+            worst.hasFailedARead(),
+            (int) troubled().distinct().map(this::stopOf).filter(Stop::isWhole).count());
   }
 
   private Stream<Integer> troubled() {

@@ -24,6 +24,11 @@ public final class StoppedPrimaryHandover {
     return reached != null;
   }
 
+  /** Not so if the other partitions of a stream are served. */
+  public boolean blocksAll() {
+    return reached != null && reached.onlyPartitions() == 0;
+  }
+
   /** What callers are told in place of an answer, if anything. */
   public @Nullable Stop reached() {
     return reached;

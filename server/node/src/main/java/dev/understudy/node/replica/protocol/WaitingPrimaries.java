@@ -50,7 +50,7 @@ public final class WaitingPrimaries {
     return Stream.concat(takingOver.stream(), serving.stream())
         .filter(
             primary ->
-                (!primary.isServing() || primary.stoppedPrimaryHandover.isReached())
+                (!primary.isServing() || primary.stoppedPrimaryHandover.blocksAll())
                     && primary.replica.primary() == primary)
         .map(primary -> primary.replica.partition)
         .sorted()
