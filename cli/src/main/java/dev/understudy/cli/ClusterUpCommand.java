@@ -70,7 +70,11 @@ final class ClusterUpCommand implements Callable<Integer> {
   @Option(names = "--managers", paramLabel = "M", description = "Default: 3.")
   private @Nullable Integer managers;
 
-  @Option(names = "--partitions", paramLabel = "P", description = "Default: 75 for each node. With streams at least 7200, if all rows belong to keys.")
+  @Option(
+      names = "--partitions",
+      paramLabel = "P",
+      description =
+          "Default: 75 for each node. With streams at least 7200, if all rows belong to keys.")
   private @Nullable Integer partitions;
 
   @Option(names = "--replicas", paramLabel = "N", description = "Default: 3.")

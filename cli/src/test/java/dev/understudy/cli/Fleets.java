@@ -76,7 +76,7 @@ public final class Fleets {
         0,
         Standby.NONE,
         new CommitWaits(1000, 4_200_000, 310_000),
- 0);
+        0);
   }
 
   private static NodeStatus node(int id, int racks, String state) {

@@ -16,7 +16,7 @@ public record FeedCursor(List<Cursor> partitions) {
 
   /** Copies the list. */
   public FeedCursor {
-    partitions = List.copyOf(partitions);
+    partitions = partitions instanceof Cursors ? partitions : List.copyOf(partitions);
   }
 
   /** Reads what {@link #toString} wrote. */

@@ -33,7 +33,7 @@ public final class FeedReader {
   private final long startedNanos;
   private final boolean waits;
   private final int limit;
-  private Cursor[] cursors;
+  private Cursors.Moving cursors;
   private Watches.Request[] requests = {};
   private final ArrayDeque<Ready> ready = new ArrayDeque<>();
   private @Nullable Reader waiting;
@@ -78,7 +78,7 @@ public final class FeedReader {
             : Math.max(LEAST_PAGE_EVENTS, Math.min(EventQuery.MOST_EVENTS, HELD_EVENTS / count));
     outset = watches.outset();
     startedNanos = watches.env.nanos();
-    cursors = after.withOldestAs(outset).partitions().toArray(Cursor[]::new);
+    cursors = new Cursors.Moving(after.withOldestAs(outset).partitions().toArray(Cursor[]::new));
     watches.feeds.add(this);
     followAll();
   }
@@ -91,10 +91,10 @@ public final class FeedReader {
 
   void followAll() {
     int count = watches.partitions();
-    Cursor[] given = cursors;
-    cursors = new Cursor[count];
+    Cursor[] divided = new Cursor[count];
     // A partition that was divided has left its whole feed to each of the new ones.
-    Arrays.setAll(cursors, at -> given[at / (count / given.length)]);
+    Arrays.setAll(divided, at -> cursors.get(at / (count / cursors.size)));
+    cursors = new Cursors.Moving(divided);
     followed = count;
     requests = new Watches.Request[count];
     for (int partition = 0; partition < count; partition++) {
@@ -116,7 +116,7 @@ public final class FeedReader {
   }
 
   private void follow(int partition) {
-    follow(partition, cursors[partition]);
+    follow(partition, cursors.get(partition));
   }
 
   /** Nodes of the first feature level know no outset, and say that it does not hold. */
@@ -149,7 +149,7 @@ public final class FeedReader {
       PageRequest wait = watches.awaitFeed(partition, after, limit, reader);
       requests[partition] = wait;
       // An event's cursor is better than the outset, which depends on how long events are kept.
-      wait.onceLooked(() -> cursors[partition] = wait.cursor());
+      wait.onceLooked(() -> cursors.set(partition, wait.cursor()));
     } else {
       requests[partition] = watches.readFeed(partition, after, limit, reader);
     }
@@ -188,8 +188,8 @@ public final class FeedReader {
       }
       events.addAll(next.page.events());
       bytes += next.page.events().stream().mapToInt(StoredEvent::weightBytes).sum();
-      cursors[next.partition] = next.page.end(cursors[next.partition]);
-      if (waits || next.page.latest().isAfter(cursors[next.partition])) {
+      cursors.set(next.partition, next.page.end(cursors.get(next.partition)));
+      if (waits || next.page.latest().isAfter(cursors.get(next.partition))) {
         follow(next.partition);
       } else if (--followed == 0) {
         watches.feeds.remove(this);
@@ -197,7 +197,7 @@ public final class FeedReader {
     }
     if (!events.isEmpty() || followed == 0) {
       waiting = null;
-      reader.onEvents(events, new FeedCursor(Arrays.asList(cursors)));
+      reader.onEvents(events, new FeedCursor(cursors.now()));
     } else if (ending != null) {
       waiting = null;
       ending.accept(reader);

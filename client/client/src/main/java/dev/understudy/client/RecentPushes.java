@@ -29,6 +29,9 @@ final class RecentPushes {
   private record Kept(Place place, StoredEvent event, long nanos) {}
 
   void add(WatchMessage.Pushed pushed, long nanos) {
+    if (pushed.key() == null) {
+      return;
+    }
     Cursor previous = pushed.previous();
     for (StoredEvent event : pushed.events()) {
       Kept kept = new Kept(new Place(event.key(), previous), event, nanos);

@@ -26,7 +26,7 @@ final class WatchedPartition {
   final EventQueries queries;
 
   final Set<PageRequest> awaitingProbe = new LinkedHashSet<>();
-  private final int number;
+  final int number;
   private final Long2ObjectHashMap<Topic> topics = new Long2ObjectHashMap<>();
   private final ArrayDeque<Topic> unasked = new ArrayDeque<>();
   private final List<Long> forgotten = new ArrayList<>(0);
@@ -70,6 +70,7 @@ final class WatchedPartition {
   void forget(Topic topic) {
     if (topics.remove(topic.hash, topic)) {
       forgotten.add(topic.hash);
+      all.unsettled.add(this);
     }
   }
 
@@ -142,6 +143,7 @@ final class WatchedPartition {
     // From now on the primary tells of new backups.
     isRouteDue |= isLinkNew;
     isLinkNew = false;
+    all.unsettled.add(this);
     for (Topic topic : answered) {
       if (answer == WatchMessage.Answer.TAKEN) {
         topic.isWatched = true;
@@ -157,6 +159,7 @@ final class WatchedPartition {
   /** Nothing more will be pushed. */
   void onLost() {
     all.env.reached("a watch looks for another primary");
+    all.unsettled.add(this);
     leaveLink();
     asked = List.of();
     askedSerial = 0;
@@ -186,6 +189,7 @@ final class WatchedPartition {
 
   void onDoubtedByPrimary() {
     isRouteDue = true;
+    all.unsettled.add(this);
     probe();
   }
 
@@ -235,6 +239,15 @@ final class WatchedPartition {
       link.send(new WatchMessage.Unwatch(number, List.copyOf(forgotten.subList(from, to))));
     }
     forgotten.clear();
+  }
+
+  /** Whether only a new route would give a tick something to do. */
+  boolean isSettled() {
+    return link != null
+        && !topics.isEmpty()
+        && unasked.isEmpty()
+        && forgotten.isEmpty()
+        && !isRouteDue;
   }
 
   /** Returns whether it is still needed. */

@@ -43,6 +43,11 @@ public final class Watches {
 
   private final ClusterClock clock;
   private final Map<Integer, WatchedPartition> partitions = new LinkedHashMap<>();
+
+  /** Those that a tick must visit although no route has changed. A feed may have 100,000 others. */
+  final Set<WatchedPartition> unsettled = new LinkedHashSet<>();
+
+  private int seenGeneration;
   RecentPushes recent = new RecentPushes();
   private final ArrayDeque<Idle> idle = new ArrayDeque<>();
   private boolean ticking;
@@ -140,6 +145,9 @@ public final class Watches {
     } else {
       watched.queries.add(wait);
     }
+    if (!watched.isSettled()) {
+      unsettled.add(watched);
+    }
     if (!ticking) {
       ticking = true;
       env.schedule(TICK_NANOS, this::onTick);
@@ -175,7 +183,17 @@ public final class Watches {
         topic.partition.forget(topic);
       }
     }
-    partitions.values().removeIf(partition -> !partition.onTick());
+    boolean haveRoutesChanged = seenGeneration != routes.generation();
+    seenGeneration = routes.generation();
+    List<WatchedPartition> due = List.copyOf(haveRoutesChanged ? partitions.values() : unsettled);
+    unsettled.clear();
+    for (WatchedPartition partition : due) {
+      if (!partition.onTick()) {
+        partitions.remove(partition.number, partition);
+      } else if (!partition.isSettled()) {
+        unsettled.add(partition);
+      }
+    }
     List.copyOf(links.values()).forEach(link -> link.onTick(now));
     ticking = !partitions.isEmpty();
     if (ticking) {
@@ -190,6 +208,7 @@ public final class Watches {
     Map<Integer, Set<PageRequest>> open = new LinkedHashMap<>();
     partitions.forEach((number, partition) -> open.put(number, partition.leave()));
     partitions.clear();
+    unsettled.clear();
     idle.clear();
     List.copyOf(links.values()).forEach(WatchLink::close);
     // A forced promotion may have lost what the old cluster pushed.
@@ -214,6 +233,7 @@ public final class Watches {
     idle.clear();
     List<WatchedPartition> open = List.copyOf(partitions.values());
     partitions.clear();
+    unsettled.clear();
     List.copyOf(links.values()).forEach(WatchLink::close);
     open.forEach(partition -> partition.close("the client was closed"));
   }

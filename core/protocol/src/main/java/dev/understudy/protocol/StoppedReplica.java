@@ -8,4 +8,8 @@ package dev.understudy.protocol;
  * @param onlyPartitions how many of a stream's partitions have stopped, or 0 for all
  */
 public record StoppedReplica(
-    int partition, boolean blocksPartition, String reason, boolean hasFailedARead, int onlyPartitions) {}
+    int partition,
+    boolean blocksPartition,
+    String reason,
+    boolean hasFailedARead,
+    int onlyPartitions) {}

@@ -95,7 +95,8 @@ public final class Tuning {
   public static ClusterPlan plan(
       Settings settings, int partitions, int replicas, int expectedNodes) {
     ClusterPlan usual = new ClusterPlan(partitions, replicas, expectedNodes);
-    int usualStreams = wantsStreams(settings) ? ClusterPlan.usualStreams(partitions, expectedNodes) : 0;
+    int usualStreams =
+        wantsStreams(settings) ? ClusterPlan.usualStreams(partitions, expectedNodes) : 0;
     return new ClusterPlan(
         partitions,
         replicas,

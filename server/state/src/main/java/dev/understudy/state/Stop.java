@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * gives nothing up until another replica's state has arrived.
  *
  * @param reason for an operator, who is told the partition besides
- * @param onlyPartitions how many of a stream's partitions have wholly stopped, or 0 if it is not about single ones
+ * @param onlyPartitions how many of a stream's partitions have wholly stopped, or 0 if it is not
+ *     about single ones
  */
 public record Stop(String reason, Extent extent, boolean hasFailedARead, int onlyPartitions) {
   /** How much of the state is out of use. */

@@ -21,7 +21,7 @@ public final class Prices {
                 case CALL, FREEZE -> 0;
                 case ROLE -> 175_000;
                 case PARTITION_USE -> 5_000;
- case PARTITION_LOOK -> 200;
+                case PARTITION_LOOK -> 200;
                 case DECISION -> 7_600;
                 case CONFIGURATION -> 2_800;
                 case SYNC -> 105_000;

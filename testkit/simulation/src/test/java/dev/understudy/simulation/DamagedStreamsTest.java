@@ -7,10 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.understudy.protocol.operations.OperatorMessage.Status;
 import dev.understudy.client.Outcome;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Partitioning;
+import dev.understudy.protocol.operations.OperatorMessage.Status;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -11,6 +11,7 @@ import dev.understudy.client.FeedReader;
 import dev.understudy.client.Watches;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.CallMessage.ReadRequest;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
@@ -283,6 +284,29 @@ class WatchesTest {
       Follower earlier = new Follower(reader.client, Story.USER, follower.cursors.get(0));
       story.run(ofMillis(100));
       assertEquals(List.of("anew"), bodies(earlier));
+    }
+  }
+
+  @Test
+  void aFeedOfManyPartitionsNeedsNoReadForAnEventAndKeepsEachBatchsCursor() {
+    try (Story story =
+        story("settings.store", "disk", "fleet.partitions", 600, "settings.streams", 3)) {
+      List<String> users = IntStream.range(0, 50).mapToObj(each -> "u" + each).toList();
+      Indexer indexer = new Indexer(new StoryClient(story), FeedCursor.OLDEST);
+      story.run(ofSeconds(1));
+      users.forEach(user -> story.client.send("append", user, "first").result());
+      story.run(ofMillis(100));
+      FeedCursor between = indexer.cursor;
+      String saved = between.toString();
+      long reads = story.count(Seen.sent(ReadRequest.class));
+
+      users.forEach(user -> story.client.send("append", user, "second").result());
+      story.run(ofMillis(100));
+
+      assertEquals(users, indexer.keys.subList(50, indexer.keys.size()));
+      assertEquals(reads, story.count(Seen.sent(ReadRequest.class)));
+      assertEquals(saved, between.toString());
+      assertEquals(FeedCursor.parse(saved), between);
     }
   }
 

@@ -145,7 +145,9 @@ final class Registrar {
     return true;
   }
 
-  /** A manager cannot know the nodes' store when it creates a cluster. Returns why it is too late. */
+  /**
+   * A manager cannot know the nodes' store when it creates a cluster. Returns why it is too late.
+   */
   private @Nullable String doWithoutStreams(Round round) {
     if (state.plan().streams() == 0) {
       return null;

@@ -114,7 +114,9 @@ public final class StatusView {
         raft.cluster(),
         state.isLaidOut() ? state.plan().partitions() : 0,
         replicas,
-        state.entries().stream().mapToInt(entry -> serving(entry, inDoubt)).sum() - restoring - impasses().mapToInt(StoppedReplica::onlyPartitions).sum(),
+        state.entries().stream().mapToInt(entry -> serving(entry, inDoubt)).sum()
+            - restoring
+            - impasses().mapToInt(StoppedReplica::onlyPartitions).sum(),
         state.underReplicated(),
         count(unavailable.stream()) + impasses().mapToInt(this::partitionsBlockedBy).sum(),
         alone,
@@ -153,7 +155,7 @@ public final class StatusView {
         liveReports()
             .map(ReportMessage.Report::commitWaits)
             .reduce(CommitWaits.NONE, CommitWaits::plus),
- state.hasPlan() ? state.plan().streams() : 0);
+        state.hasPlan() ? state.plan().streams() : 0);
   }
 
   /** How many partitions they govern. */

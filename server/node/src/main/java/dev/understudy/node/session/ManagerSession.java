@@ -1,6 +1,5 @@
 package dev.understudy.node.session;
 
-import dev.understudy.protocol.wire.Levels;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.log.NodeLog;
@@ -18,6 +17,7 @@ import dev.understudy.protocol.report.RebuildMessage;
 import dev.understudy.protocol.report.Remnant;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.report.Stage;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.state.NodeState;
 import dev.understudy.state.machine.Position;
@@ -122,7 +122,12 @@ public final class ManagerSession implements Managers {
             switchboard,
             log,
             state,
-            new NodeProfile(schema, loops, rack, self, state.takesStreams() && env.buildLevel() >= Levels.THIRD),
+            new NodeProfile(
+                schema,
+                loops,
+                rack,
+                self,
+                state.takesStreams() && env.buildLevel() >= Levels.THIRD),
             distinct,
             listener);
     switchboard.identify(log.cluster(), log.self());

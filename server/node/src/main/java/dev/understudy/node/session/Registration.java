@@ -100,7 +100,8 @@ final class Registration {
             node.damagedPartitions().stream()
                 .filter(each -> log.partition(each).endBeforeDamage() != null)
                 .toList(),
-            inStreams(), identity.takesStreams()));
+            inStreams(),
+            identity.takesStreams()));
   }
 
   private @Nullable PartitionRanges inStreams() {

@@ -4,10 +4,13 @@ import dev.understudy.api.Cursor;
 import dev.understudy.node.replica.due.PrimaryTerm;
 import dev.understudy.node.replica.due.SystemWork;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Write;
 import dev.understudy.service.events.EventRows;
 import dev.understudy.service.events.StoredEvent;
 import dev.understudy.service.events.WatchMessage;
 import dev.understudy.service.rows.SystemGroups;
+import dev.understudy.state.machine.MirrorStep;
+import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.machine.Transition;
 import dev.understudy.state.rows.Changes;
@@ -20,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Those who watch one partition in one term, by topic. They hear of the writes that run after they
@@ -28,6 +32,8 @@ import org.agrona.collections.Long2ObjectHashMap;
 final class PartitionWatchers implements SystemWork {
   /** More would be copied for every watcher, whether it can keep up or not. */
   private static final int MOST_PUSHED_BYTES = 16 << 10;
+
+  private static final long FEED = WatchMessage.topicOf(null);
 
   final int partition;
   private final Set<Watcher> members = new LinkedHashSet<>();
@@ -44,6 +50,9 @@ final class PartitionWatchers implements SystemWork {
 
   /** The partition's, as of the last pulse. */
   private List<Integer> machines = List.of();
+
+  /** The last event that has committed, if the feed has been watched ever since. */
+  private @Nullable Cursor feedEnd;
 
   /** A key's events that have committed together. */
   private record Run(Cursor previous, List<StoredEvent> events) {}
@@ -77,6 +86,7 @@ final class PartitionWatchers implements SystemWork {
 
   void remove(long topic, Watcher watcher) {
     count(-1);
+    feedEnd = topic == FEED ? null : feedEnd;
     shrink(firsts);
     shrink(others);
     List<Watcher> more = others.get(topic);
@@ -122,7 +132,10 @@ final class PartitionWatchers implements SystemWork {
 
   @Override
   public void onRan(Entry entry) {
-    if (watches > 0 && entry.effect() != null) {
+    if (watches == 0) {
+      // Whoever comes next must not take what follows these for all that does.
+      uncommitted.clear();
+    } else if (entry.effect() != null) {
       uncommitted.add(entry);
     }
     // A seal has a caller, unlike the primary's own entries.
@@ -149,7 +162,7 @@ final class PartitionWatchers implements SystemWork {
       return;
     }
     Map<String, Run> runs = new LinkedHashMap<>();
-    Cursor[] latest = {Cursor.OLDEST};
+    List<StoredEvent> feed = new ArrayList<>(1);
     Changes.RowWatcher collect =
         (group, name, row) -> {
           // An event that is added, or a head that an erasure deletes.
@@ -159,27 +172,52 @@ final class PartitionWatchers implements SystemWork {
             return;
           } else if (row == null) {
             runs.remove(owner.key());
+            feedEnd = null;
             send(WatchMessage.Pushed.erasure(partition, owner.key()), owner.key().length());
             return;
           }
-          latest[0] = EventRows.cursorIn(name);
-          if (firsts.containsKey(WatchMessage.topicOf(owner.key()))) {
+          boolean isKeyWatched = firsts.containsKey(WatchMessage.topicOf(owner.key()));
+          if (isKeyWatched || firsts.containsKey(FEED)) {
             EventRows.Linked next = EventRows.eventIn(owner.key(), name, row.toBytes());
-            runs.computeIfAbsent(owner.key(), first -> new Run(next.previous(), new ArrayList<>(1)))
-                .events
-                .add(next.event());
+            feed.add(next.event());
+            if (isKeyWatched) {
+              runs.computeIfAbsent(
+                      owner.key(), first -> new Run(next.previous(), new ArrayList<>(1)))
+                  .events
+                  .add(next.event());
+            }
           }
         };
+    boolean areInOrder = true;
     while (hasCommitted(index)) {
-      Changes.forEachRow(uncommitted.remove(), collect);
+      Entry entry = uncommitted.remove();
+      areInOrder &= !copiesRows(entry.write());
+      Changes.forEachRow(entry, collect);
     }
     runs.forEach(this::push);
-    if (!latest[0].equals(Cursor.OLDEST)) {
-      send(new WatchMessage.Pushed(partition, null, Cursor.OLDEST, latest[0], List.of()), 0);
+    if (!feed.isEmpty() && firsts.containsKey(FEED)) {
+      pushFeed(feed, areInOrder);
     }
   }
 
-  private void push(String key, Run run) {
+  private static boolean copiesRows(@Nullable Write write) {
+    return write != null
+        && (SystemCommand.isIn(write, RestoreStep.class)
+            || SystemCommand.isIn(write, MirrorStep.class));
+  }
+
+  /** Among many partitions each commit has one event, which would otherwise cost a read. */
+  private void pushFeed(List<StoredEvent> events, boolean areInOrder) {
+    Cursor latest = events.get(events.size() - 1).cursor();
+    if (feedEnd == null || !areInOrder) {
+      send(new WatchMessage.Pushed(partition, null, Cursor.OLDEST, latest, List.of()), 0);
+    } else {
+      push(null, new Run(feedEnd, events));
+    }
+    feedEnd = areInOrder ? latest : null;
+  }
+
+  private void push(@Nullable String key, Run run) {
     long bytes = 0;
     for (StoredEvent event : run.events) {
       bytes += event.weightBytes();
@@ -189,7 +227,7 @@ final class PartitionWatchers implements SystemWork {
     send(
         new WatchMessage.Pushed(
             partition, key, run.previous, latest, fits ? run.events : List.of()),
-        fits ? (int) bytes : key.length());
+        fits ? (int) bytes : key == null ? 0 : key.length());
   }
 
   private void send(WatchMessage.Pushed message, int eventBytes) {
@@ -214,6 +252,7 @@ final class PartitionWatchers implements SystemWork {
 
   private void dropAll() {
     count(-watches);
+    feedEnd = null;
     members.forEach(watcher -> watcher.onTermEnded(this));
     List.copyOf(members).forEach(this::leave);
     firsts.clear();

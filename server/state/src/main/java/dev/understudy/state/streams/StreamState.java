@@ -301,7 +301,8 @@ public final class StreamState implements LiveState {
     if (inheritance != null && inheritance.stop != null) {
       return inheritance.stop;
     }
-    Stop worst = flawed.isEmpty() && behind.isEmpty() ? null : worstOf(troubled().map(this::stopOf));
+    Stop worst =
+        flawed.isEmpty() && behind.isEmpty() ? null : worstOf(troubled().map(this::stopOf));
     return worst == null
         ? null
         : new Stop(

@@ -219,7 +219,11 @@ public final class StoppedReplicas {
         stopped.add(
             impasse ? 0 : stopped.size(),
             new StoppedReplica(
-                each.replica.partition, impasse, stop.reason(), stop.hasFailedARead(), stop.onlyPartitions()));
+                each.replica.partition,
+                impasse,
+                stop.reason(),
+                stop.hasFailedARead(),
+                stop.onlyPartitions()));
       }
     }
     return stopped.subList(0, Math.min(stopped.size(), MOST_REPORTED));
