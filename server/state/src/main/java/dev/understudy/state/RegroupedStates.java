@@ -2,6 +2,7 @@ package dev.understudy.state;
 
 import dev.understudy.env.Environment;
 import dev.understudy.log.NodeLog;
+import dev.understudy.log.PartitionLog;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.PartitionRanges;
@@ -15,6 +16,7 @@ import dev.understudy.state.streams.StreamEngine.Source;
 import dev.understudy.state.streams.StreamState;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -64,20 +66,27 @@ final class RegroupedStates implements Regrouper {
 
   /** The log and the store's list are synced apart, so a crash may have left either one ahead. */
   void onReconciled(List<Config> streams) {
-    for (int number : logs.partitions()) {
-      PartitionHandle handle = node.partition(number);
+    // Of logs that each hold a whole history and have no rows yet, the youngest counts.
+    List<Integer> numbers = new ArrayList<>(logs.partitions());
+    Collections.reverse(numbers);
+    for (int number : numbers) {
       if (!engine.hasItsAncestors(number)) {
         node.env.log(
             Environment.Level.WARN,
             "The state of stream " + number + " lacks the log of a parent, and needs a full copy.");
-        handle.keepAsRemnant();
+        node.partition(number).keepAsRemnant();
+      } else if (hasEnded(number) && lacksRows(number) && !remnantsOf(number).isEmpty()) {
+        node.partition(number).passOn(null);
       } else if (hasEnded(number)) {
         end(number);
-      } else if (!handle.hasAnyState()
-          && handle.log().baseIndex() == 0
-          && handle.log().lastIndex() > 0) {
-        // The log is the whole history, and an erasure that made room for it was lost.
-        handle.startEmpty();
+      }
+    }
+    for (int number : numbers) {
+      PartitionLog log = logs.partition(number);
+      boolean isWholeHistory = log.baseIndex() == 0 && log.lastIndex() > 0;
+      if (isWholeHistory && isClaimed(number) && (lacksRows(number) || !hasAnyState(number))) {
+        // An erasure that made room for it may have been lost.
+        node.partition(number).startEmpty();
       }
     }
     streams.stream()
@@ -85,6 +94,10 @@ final class RegroupedStates implements Regrouper {
         .filter(config -> baseOf(config).isIn(logs.partition(config.partition())))
         .sorted(Comparator.comparingLong(config -> Objects.requireNonNull(config.stream()).born()))
         .forEach(this::inherit);
+  }
+
+  private boolean lacksRows(int number) {
+    return node.isStream(number) && engine.heldBy(number) == null;
   }
 
   private boolean hasEnded(int number) {

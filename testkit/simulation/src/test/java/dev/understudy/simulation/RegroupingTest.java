@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import dev.understudy.protocol.operations.Event;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -11,6 +12,7 @@ import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.report.ReportMessage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -91,19 +93,35 @@ class RegroupingTest {
     }
   }
 
-  @Test
-  void writesBeyondTheEndAreSentAgainAndTakeEffectOnce() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesBeyondTheEndAreSentAgainAndTakeEffectOnce(boolean isOneBehind) {
     try (Story story = story(60, 1)) {
-      story.backups().forEach(node -> story.node(node).drive().slow(Duration.ofMillis(20)));
-      for (long written = 1; sizes(story).size() == 1; written++) {
-        appendToAll(story, written);
+      story.managers().forEach(manager -> manager.drive().slow(Duration.ofMillis(30)));
+      Machine primary = story.node(story.primary());
+      primary.degradeNetwork(0, Duration.ofMillis(5));
+      List<StoryClient.Pending> writes = new ArrayList<>();
+      for (int millis = 0; millis < 3000; millis += 2) {
+        story.world.after(
+            Duration.ofMillis(millis), () -> writes.add(story.client.sendAppend("x")));
       }
+      story.awaitEvent(Seen.sent(ReportMessage.End.class));
+      List<Machine> behind = isOneBehind ? List.of(story.node(story.backups().get(0))) : List.of();
+      Runnable heal = story.world.cutOneWay(List.of(primary), behind);
+      awaitDivision(story);
+      story.run(Duration.ofMillis(20));
+      heal.run();
+      story.run(ofSeconds(3));
+
+      assertEquals(1500, writes.stream().map(StoryClient.Pending::result).distinct().count());
+      assertEquals(1501L, story.client.append("last"));
       assertTrue(
           story.count(
                   Seen.sent(
                       CallMessage.Response.class,
                       reply -> reply.status() == CallMessage.Status.UNCERTAIN))
               > 0);
+      assertEquals(0, story.count(Seen.copyReceived()));
     }
   }
 
@@ -244,18 +262,19 @@ class RegroupingTest {
     try (Story story = story(60, 1, "fleet.nodes", 6)) {
       List<Integer> first = story.config().nodes();
       appendToAll(story, 1);
+      List<Drive.Snapshot> images = RestoredManagersTest.images(story);
       awaitDivision(story);
       StoryOperator operator = new StoryOperator(story);
       first.forEach(node -> operator.finish(new OperatorMessage.Drain(node)));
       appendToAll(story, 2);
       story.run(ofSeconds(5));
-      RebuildTest.wipeManagers(story, 2);
       List<Integer> last = story.config().nodes();
       last.forEach(story::wipe);
+      RestoredManagersTest.restore(story, images);
       last.forEach(story::start);
-      story.run(ofSeconds(3));
 
-      new RebuildTest.Command(story).run(true);
+      story.awaitEvent(Seen.decided(Event.Kind.LAID_OUT));
+
 
       story.assertWaits(ofSeconds(10));
       assertTrue(story.configs().allMatch(config -> config.members().isEmpty()));
@@ -328,7 +347,7 @@ class RegroupingTest {
       story.wipe(0);
       story.start(0);
       story.run(ofSeconds(30));
-      assertEquals(59, story.configs().filter(config -> config.isComplete(0)).count());
+       assertEquals(59, story.configs().filter(config -> config.isComplete(0)).count());
     }
   }
 }

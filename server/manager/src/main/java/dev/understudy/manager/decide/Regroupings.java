@@ -47,6 +47,9 @@ public final class Regroupings {
   private final Map<Integer, Turns> byPrimary = new TreeMap<>();
   private long busyUntilNanos;
 
+  /** The log gets one line for all the regroupings that follow one another. */
+  private boolean isUntold;
+
   /** What is wished of one primary. It has been asked for the first, if that has a deadline. */
   private static final class Turns {
     final ArrayDeque<Shares.Wish> wishes = new ArrayDeque<>();
@@ -136,6 +139,13 @@ public final class Regroupings {
     if (!byPrimary.isEmpty()) {
       byPrimary.values().forEach(turns -> act(turns, round));
       byPrimary.values().removeIf(turns -> turns.wishes.isEmpty());
+    } else if (isUntold && !areUnderWay()) {
+      isUntold = false;
+      List<Config> all = state.placedConfigs();
+      long alone = all.stream().filter(config -> config.stream() == null).count();
+      facts.agenda.log(
+          "the partitions are now in %d streams, and %d are alone"
+              .formatted(all.size() - alone, alone));
     }
   }
 
@@ -154,6 +164,7 @@ public final class Regroupings {
     boolean stands = stands(wish, round);
     if (stands && turns.ends.size() == wish.parents().size()) {
       decide(wish, turns.ends, round);
+      isUntold |= areUnderWay();
       busyUntilNanos = areUnderWay() ? now + LULL_NANOS : 0;
       turns.dueNanos = Long.MAX_VALUE;
       round.afterCommit.add(() -> pause(turns));

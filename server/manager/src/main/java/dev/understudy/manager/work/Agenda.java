@@ -234,6 +234,11 @@ public final class Agenda {
     env.trace(-1, event);
   }
 
+  /** For what is no decision of its own, and so not in the history. */
+  public void log(String text) {
+    env.log(Environment.Level.INFO, text);
+  }
+
   /** See {@link Environment#reached}. */
   public void reached(String branch) {
     env.reached(branch);

@@ -146,6 +146,7 @@ public final class StreamEngine implements Engine {
       }
     }
 
+    requireNoHolder(partitions);
     StoredStream row =
         new StoredStream(number, partitions, base, base, inOrder(lineage, partitions));
     StreamState child = new StreamState(runs, logs, row, terms, inOrder(unapplied, partitions));
@@ -211,9 +212,21 @@ public final class StreamEngine implements Engine {
     if (partitions == null) {
       return runs.attach(number, position);
     }
-    return states.computeIfAbsent(
-        number,
-        none -> new StreamState(runs, logs, StoredStream.exactlyAt(number, partitions, position)));
+    if (!states.containsKey(number)) {
+      requireNoHolder(partitions);
+      states.put(
+          number,
+          new StreamState(runs, logs, StoredStream.exactlyAt(number, partitions, position)));
+    }
+    return states.get(number);
+  }
+
+  private void requireNoHolder(PartitionRanges partitions) {
+    List<Integer> holders = holdersOf(partitions);
+    if (!holders.isEmpty()) {
+      throw new IllegalStateException(
+          "the streams %s hold some of the partitions %s".formatted(holders, partitions));
+    }
   }
 
   @Override
@@ -249,6 +262,7 @@ public final class StreamEngine implements Engine {
   private StreamState install(RunImport from, StoredStream stream, List<StoredRuns> copies) {
     StreamState old = states.get(stream.number());
     if (old == null) {
+      requireNoHolder(stream.partitions());
       copies.forEach(runs::adopt);
     } else {
       old.close();
