@@ -1,6 +1,5 @@
 package dev.understudy.simulation;
 
-import dev.understudy.protocol.operations.Event;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -9,6 +8,7 @@ import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.env.Environment.Level;
 import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.report.ReportMessage;
 import java.time.Duration;
@@ -275,7 +275,6 @@ class RegroupingTest {
 
       story.awaitEvent(Seen.decided(Event.Kind.LAID_OUT));
 
-
       story.assertWaits(ofSeconds(10));
       assertTrue(story.configs().allMatch(config -> config.members().isEmpty()));
     }
@@ -347,7 +346,7 @@ class RegroupingTest {
       story.wipe(0);
       story.start(0);
       story.run(ofSeconds(30));
-       assertEquals(59, story.configs().filter(config -> config.isComplete(0)).count());
+      assertEquals(59, story.configs().filter(config -> config.isComplete(0)).count());
     }
   }
 }

@@ -116,7 +116,7 @@ public final class StreamState implements LiveState {
     } else if (state.isPaused()) {
       behind.add(state.partition);
     }
-    if (!state.isClosed() && state.health.stop() != null) {
+    if (!state.isClosed() && state.stop() != null) {
       flawed.add(state.partition);
     }
     if (stopOf(state.partition) != null) {
