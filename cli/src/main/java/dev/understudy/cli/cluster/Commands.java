@@ -73,7 +73,7 @@ final class Commands {
         options.addAll(List.of("-Xmn" + youngMb + "m", "-XX:MaxTenuringThreshold=0"));
       } else if (launch.store() == StoreKind.DISK) {
         // What survives grows with the loops, and so do the threads that copy it.
-        options.add("-XX:MaxNewSize=" + Math.max(64, 32 * launch.coresPerNode()) + "m");
+        options.add("-XX:MaxNewSize=" + Math.max(128, 64 * launch.coresPerNode()) + "m");
       }
     }
     if (!isNode(place) && shape.partitions() < PARTITIONS_WORTH_OPTIMIZING) {

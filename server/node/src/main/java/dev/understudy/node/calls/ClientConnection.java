@@ -85,7 +85,7 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
         partitions[count++] = request.partition();
       }
     }
-    calls.replicas.readAhead.expect(partitions, count);
+    calls.hints.expect(partitions, count);
   }
 
   @Override

@@ -53,6 +53,10 @@ final class LedStream implements LedPartitions {
     return inUse.use(partition);
   }
 
+  @Nullable PartitionInStream ifInUse(int partition) {
+    return inUse.ifInUse(partition);
+  }
+
   @Override
   public void onNewWork(Consumer<LedPartition> action) {
     inUse.all().toList().forEach(action);

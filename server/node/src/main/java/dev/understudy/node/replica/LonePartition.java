@@ -155,9 +155,7 @@ final class LonePartition extends LedPartition implements LedPartitions {
 
   @Override
   public void listParts(List<Object> found) {
-    found.add(allowance);
-    writes.listParts(found);
-    reads.listParts(found);
+    listOwnParts(found);
   }
 
   @Override

@@ -1,15 +1,17 @@
 package dev.understudy.state.rows;
 
+import static dev.understudy.state.rows.ChangeCursor.DELETE;
+import static dev.understudy.state.rows.ChangeCursor.DELETE_RANGE;
+import static dev.understudy.state.rows.ChangeCursor.GROUP;
+import static dev.understudy.state.rows.ChangeCursor.PUT;
+
 import dev.understudy.api.Rows;
 import dev.understudy.api.Text;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
-import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
-import dev.understudy.protocol.wire.MalformedException;
 import java.util.Arrays;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,10 +19,6 @@ import org.jspecify.annotations.Nullable;
  * command, it quotes that part by its place.
  */
 public final class Changes {
-  private static final int GROUP = 0;
-  private static final int PUT = 1;
-  private static final int DELETE = 2;
-  private static final int DELETE_RANGE = 3;
 
   private static final int SHORTEST_QUOTE = 24;
 
@@ -30,8 +28,10 @@ public final class Changes {
   /** How often the command may be searched in vain, which keeps many large puts linear. */
   private static final int SEARCHES = 4;
 
+  static final byte[] NO_NAME = {};
+
   /** Has nothing to quote. */
-  private static final Write NO_WRITE = new Write(0, 0, 0, 0, new byte[0]);
+  static final Write NO_WRITE = new Write(0, 0, 0, 0, new byte[0]);
 
   private final Write write;
   private final Encoder out = new Encoder(96);
@@ -75,16 +75,17 @@ public final class Changes {
 
   /** Makes the changes that came since the last time. */
   public void giveNewTo(Groups target) {
-    Decoder in = new Decoder(out.array(), givenBytes, out.length() - givenBytes);
-    givenGroup = apply(write, in, givenGroup, target);
+    givenGroup =
+        apply(
+            new ChangeCursor(write, out.array(), givenBytes, out.length() - givenBytes),
+            givenGroup,
+            target);
     givenBytes = out.length();
   }
 
   /** Makes the changes of an entry whose write ran. */
   public static void apply(Entry entry, Groups target) {
-    Effect effect = Objects.requireNonNull(entry.effect());
-    Decoder in = new Decoder(effect.bytes(), effect.offset(), effect.length());
-    apply(Objects.requireNonNullElse(entry.write(), NO_WRITE), in, new byte[0], target);
+    target.apply(ChangeCursor.of(entry));
   }
 
   public int length() {
@@ -97,22 +98,16 @@ public final class Changes {
 
   /** The {@link Slot} that an entry's write left in one row, or null if it did not change that. */
   public static byte @Nullable [] lastSlot(Entry entry, byte[] name, byte[] key) {
-    Effect effect = Objects.requireNonNull(entry.effect());
-    Write write = Objects.requireNonNullElse(entry.write(), NO_WRITE);
-    Decoder in = new Decoder(effect.bytes(), effect.offset(), effect.length());
     boolean inGroup = name.length == 0;
     byte[] slot = null;
-    while (in.remaining() > 0) {
-      int kind = in.getByte();
-      int order = compareNext(in, kind == GROUP ? name : key);
-      switch (kind) {
+    for (ChangeCursor change = ChangeCursor.of(entry); change.next(); ) {
+      int order = change.compareKey(change.kind == GROUP ? name : key);
+      switch (change.kind) {
         case GROUP -> inGroup = order == 0;
-        case PUT -> {
-          Text value = readValue(write, in);
-          slot = inGroup && order == 0 ? Slot.ofText(value) : slot;
-        }
+        case PUT -> slot = inGroup && order == 0 ? Slot.ofText(change.value()) : slot;
         case DELETE -> slot = inGroup && order == 0 ? Slot.of(null) : slot;
-        default -> slot = compareNext(in, key) >= 0 && inGroup && order <= 0 ? Slot.of(null) : slot;
+        default ->
+            slot = inGroup && order <= 0 && change.compareValue(key) >= 0 ? Slot.of(null) : slot;
       }
     }
     return slot;
@@ -120,18 +115,12 @@ public final class Changes {
 
   /** Shows the rows that an entry puts, and with a null value those that it deletes one by one. */
   public static void forEachRow(Entry entry, RowWatcher watcher) {
-    Effect effect = Objects.requireNonNull(entry.effect());
-    Write write = Objects.requireNonNullElse(entry.write(), NO_WRITE);
-    Decoder in = new Decoder(effect.bytes(), effect.offset(), effect.length());
     byte[] name = {};
-    while (in.remaining() > 0) {
-      int kind = in.getByte();
-      byte[] key = in.getBytes();
-      switch (kind) {
-        case GROUP -> name = key;
-        case PUT -> watcher.onRow(name, key, readValue(write, in));
-        case DELETE -> watcher.onRow(name, key, null);
-        default -> in.skip(in.getCount());
+    for (ChangeCursor change = ChangeCursor.of(entry); change.next(); ) {
+      if (change.kind == GROUP) {
+        name = change.key();
+      } else if (change.kind != DELETE_RANGE) {
+        watcher.onRow(name, change.key(), change.kind == PUT ? change.value() : null);
       }
     }
   }
@@ -142,64 +131,34 @@ public final class Changes {
     void onRow(byte[] group, byte[] key, @Nullable Text value);
   }
 
-  private static int compareNext(Decoder in, byte[] other) {
-    int from = in.skip(in.getCount());
-    return Arrays.compareUnsigned(in.array(), from, in.position(), other, 0, other.length);
-  }
-
   /** The first group that an effect changes, or an empty name. */
   public static byte[] firstGroup(Effect effect) {
-    return effect.length() == 0
-        ? new byte[0]
-        : new Decoder(effect.bytes(), effect.offset() + 1, effect.length() - 1).getBytes();
+    int at = effect.offset() + 2;
+    // It is only a hint, so a name whose length takes several bytes is left out.
+    int length = effect.length() < 2 ? 0 : Math.min(effect.bytes()[at - 1], effect.length() - 2);
+    return length <= 0 ? NO_NAME : Arrays.copyOfRange(effect.bytes(), at, at + length);
   }
 
   /**
    * Takes the name of the group that the changes begin in, and returns the one that they end in.
    */
-  private static byte[] apply(Write write, Decoder in, byte[] firstName, Groups target) {
+  static byte[] apply(ChangeCursor change, byte[] firstName, Groups target) {
     byte[] name = firstName;
     Rows rows = null;
-    while (in.remaining() > 0) {
-      int kind = in.getByte();
-      byte[] key = in.getBytes();
-      if (kind == GROUP) {
-        name = key;
+    while (change.next()) {
+      if (change.kind == GROUP) {
+        name = change.key();
         rows = null;
         continue;
       }
       rows = rows == null ? target.rows(name) : rows;
-      switch (kind) {
-        case PUT -> rows.put(key, readValue(write, in));
-        case DELETE -> rows.delete(key);
-        case DELETE_RANGE -> rows.deleteRange(key, in.getBytes());
-        default -> throw new MalformedException("a row change of the unknown kind " + kind);
+      switch (change.kind) {
+        case PUT -> rows.put(change.key(), change.value());
+        case DELETE -> rows.delete(change.key());
+        default -> rows.deleteRange(change.key(), change.value().toBytes());
       }
     }
     return name;
-  }
-
-  private static Text readValue(Write write, Decoder in) {
-    int length = in.getVarInt();
-    Text piece = readPiece(write, in);
-    if (piece.lengthInBytes() == length) {
-      return piece;
-    }
-    byte[] value = new byte[length];
-    piece.copyTo(value, 0);
-    for (int at = piece.lengthInBytes(); at < length; at += piece.lengthInBytes()) {
-      piece = readPiece(write, in);
-      piece.copyTo(value, at);
-    }
-    return Text.view(value, 0, length);
-  }
-
-  private static Text readPiece(Write write, Decoder in) {
-    int head = in.getVarInt();
-    int length = head >>> 1;
-    return (head & 1) == 0
-        ? Text.view(in.array(), in.skip(length), length)
-        : Text.view(write.bytes(), write.offset() + in.getVarInt(), length);
   }
 
   private Encoder begin(int kind, byte[] name, byte[] key) {

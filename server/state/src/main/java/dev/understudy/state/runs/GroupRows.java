@@ -1,8 +1,8 @@
 package dev.understudy.state.runs;
 
 import dev.understudy.api.Rows;
-import dev.understudy.api.Text;
 import dev.understudy.state.DiskStore;
+import dev.understudy.state.rows.ChangeCursor;
 import dev.understudy.state.runs.block.Block;
 import dev.understudy.state.runs.block.BlockSource;
 import dev.understudy.state.runs.block.CachedReader;
@@ -29,17 +29,18 @@ final class GroupRows implements Rows, RowCache.Group {
 
   final byte[] groupKey;
 
-  /** For one get or change at a time. */
-  private final Item item = new Item();
-
   /** Its address in the memtable that took its last change. */
   private int group;
 
   private @Nullable Memtable groupIn;
 
   GroupRows(Layers layers, byte[] name) {
+    this(layers, name, 0, name.length);
+  }
+
+  private GroupRows(Layers layers, byte[] bytes, int nameAt, int nameLength) {
     this.layers = layers;
-    groupKey = GroupKeys.of(name);
+    groupKey = GroupKeys.of(bytes, nameAt, nameLength);
     hash = Memtable.hashOf(groupKey, layers.worker.tableSeed);
   }
 
@@ -91,12 +92,14 @@ final class GroupRows implements Rows, RowCache.Group {
     byte[] value = cached(row);
     if (value != RowCache.UNKNOWN) {
       return value;
-    } else if (isInMemory(row, item)) {
+    }
+    Item item = new Item();
+    if (isInMemory(row, item)) {
       return valueOf(item);
     } else if (layers.runs.isEmpty()) {
       return null;
     }
-    value = stored(row, isFirst);
+    value = stored(row, isFirst, item);
     cacheForLearning().learn(this, row, value);
     return value;
   }
@@ -143,7 +146,7 @@ final class GroupRows implements Rows, RowCache.Group {
     return table != null && found != Memtable.ABSENT && table.get(found, row, into);
   }
 
-  private byte @Nullable [] stored(KeyBound row, boolean isFirst) {
+  private byte @Nullable [] stored(KeyBound row, boolean isFirst, Item item) {
     CachedReader reader = layers.worker.readers.take(!layers.mayMiss);
     try {
       return isStored(row, reader, item) ? valueOf(item) : null;
@@ -176,25 +179,38 @@ final class GroupRows implements Rows, RowCache.Group {
 
   @Override
   public void put(byte[] key, byte[] value) {
-    change(key, Text.view(value, 0, value.length));
-  }
-
-  @Override
-  public void put(byte[] key, Text value) {
-    change(key, value);
+    change(KeyBound.before(key), value, 0, value.length);
   }
 
   @Override
   public void delete(byte[] key) {
-    change(key, null);
+    change(KeyBound.before(key), null, 0, 0);
   }
 
-  private void change(byte[] key, @Nullable Text value) {
-    Memtable table = changing();
-    KeyBound row = KeyBound.before(key);
-    table.put(group, row, value, item);
+  /** Makes the changes of a write, with no copy of a key or value on the way. */
+  static void apply(Layers layers, ChangeCursor change) {
+    GroupRows rows = null;
+    KeyBound row = layers.worker.changedRow;
+    while (change.next()) {
+      if (change.kind == ChangeCursor.GROUP) {
+        rows = new GroupRows(layers, change.bytes, change.keyAt, change.keyLength);
+        continue;
+      }
+      rows = rows == null ? new GroupRows(layers, new byte[0]) : rows;
+      row.set(change.bytes, change.keyAt, change.keyLength, false);
+      switch (change.kind) {
+        case ChangeCursor.PUT ->
+            rows.change(row, change.valueBytes, change.valueAt, change.valueLength);
+        case ChangeCursor.DELETE -> rows.change(row, null, 0, 0);
+        default -> rows.deleteRange(change.key(), change.value().toBytes());
+      }
+    }
+  }
+
+  private void change(KeyBound row, byte @Nullable [] value, int at, int length) {
+    changing().put(group, row, value, at, length, layers.worker.changedItem);
     if (owner() != 0) {
-      cache().onChanged(this, row, value);
+      cache().onChanged(this, row, value, at, length);
     }
   }
 
@@ -223,7 +239,7 @@ final class GroupRows implements Rows, RowCache.Group {
 
   private Memtable putGap(KeyBound low, KeyBound high) {
     Memtable table = changing();
-    table.putGap(group, low, high, item);
+    table.putGap(group, low, high, layers.worker.changedItem);
     return table;
   }
 

@@ -6,6 +6,7 @@ import dev.understudy.state.DiskStore;
 import dev.understudy.state.calls.StoreCalls;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.rows.ChangeCursor;
 import dev.understudy.state.rows.Groups;
 import dev.understudy.state.rows.Miss;
 import dev.understudy.state.runs.block.CachedReader;
@@ -139,7 +140,7 @@ public final class Layers implements StoreCalls.Backing, Groups {
   @Override
   public void listParts(List<Object> parts) {
     parts.add(this);
-    parts.add(runs);
+
     if (active != null) {
       parts.addAll(List.of(active, active.arena, active.order));
     }
@@ -148,6 +149,11 @@ public final class Layers implements StoreCalls.Backing, Groups {
   @Override
   public Rows rows(byte[] name) {
     return new GroupRows(this, name);
+  }
+
+  @Override
+  public void apply(ChangeCursor changes) {
+    GroupRows.apply(this, changes);
   }
 
   @Override

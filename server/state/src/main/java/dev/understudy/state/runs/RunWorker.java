@@ -7,6 +7,8 @@ import dev.understudy.state.calls.Prefetch;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.rows.Miss;
 import dev.understudy.state.runs.block.CachedReader;
+import dev.understudy.state.runs.block.Item;
+import dev.understudy.state.runs.block.KeyBound;
 import dev.understudy.state.runs.memtable.FrozenMemtable;
 import dev.understudy.state.runs.memtable.Memtable;
 import dev.understudy.state.runs.memtable.MemtablePrefetch;
@@ -60,6 +62,12 @@ public final class RunWorker implements WorkQueue.Batches {
   private List<FrozenMemtable> newlyFrozen = new ArrayList<>();
   private final Prefetch prefetch = new Prefetch(new MemtablePrefetch(this));
   private final LookAhead guesses = new LookAhead();
+
+  /** For one change at a time. Each batch has new ones, since storing into old objects is dear. */
+  KeyBound changedRow = new KeyBound();
+
+  Item changedItem = new Item();
+
   private int ascendedRows;
   private int descendedRows;
   private long activeBytes;
@@ -146,6 +154,8 @@ public final class RunWorker implements WorkQueue.Batches {
   @Override
   public void begin(long nanos) {
     nowNanos = nanos;
+    changedRow = new KeyBound();
+    changedItem = new Item();
   }
 
   @Override

@@ -15,21 +15,26 @@ public final class GroupKeys {
   private GroupKeys() {}
 
   public static byte[] of(byte[] name) {
-    boolean isOfKey = SystemGroups.isOfKey(name, 0, name.length);
+    return of(name, 0, name.length);
+  }
+
+  /** Takes the name from a part of an array. */
+  public static byte[] of(byte[] bytes, int at, int length) {
+    boolean isOfKey = SystemGroups.isOfKey(bytes, at, length);
     int skipped = isOfKey ? SystemGroups.THROUGH_HASH_BYTES : 0;
-    int rest = name.length - skipped;
+    int rest = length - skipped;
     int lengthAt = isOfKey ? 1 + HASH_BYTES : 0;
     byte[] key = new byte[lengthAt + (rest < LONG_NAME ? 1 : 3) + rest];
     if (isOfKey) {
       key[0] = (byte) OF_KEY;
-      System.arraycopy(name, HASH_AT, key, 1, HASH_BYTES);
+      System.arraycopy(bytes, at + HASH_AT, key, 1, HASH_BYTES);
     }
     key[lengthAt] = (byte) Math.min(rest, LONG_NAME);
     if (rest >= LONG_NAME) {
       key[lengthAt + 1] = (byte) (rest >>> 8);
       key[lengthAt + 2] = (byte) rest;
     }
-    System.arraycopy(name, skipped, key, key.length - rest, rest);
+    System.arraycopy(bytes, at + skipped, key, key.length - rest, rest);
     return key;
   }
 

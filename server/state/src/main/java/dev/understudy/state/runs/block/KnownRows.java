@@ -183,8 +183,8 @@ final class KnownRows {
   }
 
   /** The value must be as long as the row's. */
-  void overwrite(int slot, byte[] value) {
-    bytes.put(valueAt(slot), value, 0, valueLength(slot));
+  void overwrite(int slot, byte[] value, int at) {
+    bytes.put(valueAt(slot), value, at, valueLength(slot));
   }
 
   /** Adds a key that has no row. It takes a slot and the key's length of the free bytes. */
@@ -211,10 +211,10 @@ final class KnownRows {
   }
 
   /** Gives a slot a row in the place of what it had. It takes the key's and the value's length. */
-  void replace(int slot, KeyBound key, byte[] value, int length) {
+  void replace(int slot, KeyBound key, byte[] value, int at, int length) {
     boolean wasJoined = isJoined(slot);
     remove(slot);
-    insertRow(slot, key, value, 0, length);
+    insertRow(slot, key, value, at, length);
     setNumber(slotAt(slot) + FLAGS, IS_ROW | (wasJoined ? IS_JOINED : 0));
   }
 

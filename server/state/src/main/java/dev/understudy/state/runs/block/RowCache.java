@@ -1,6 +1,5 @@
 package dev.understudy.state.runs.block;
 
-import dev.understudy.api.Text;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +33,6 @@ public final class RowCache {
   private final KnownRows spare = new KnownRows(spareRoom);
   private final KnownRows known = new KnownRows(spareRoom);
   private final Item item = new Item();
-  private final byte[] changedValue = new byte[MOST_BYTES];
 
   /** Whose rows are meant. */
   public interface Group {
@@ -164,8 +162,8 @@ public final class RowCache {
     return slot >= 0 ? slot : wasScanned ? ~slot : ~slot + inwards;
   }
 
-  /** A row has been set, or deleted if there is no value. */
-  public void onChanged(Group group, KeyBound key, @Nullable Text value) {
+  /** A row has been set to a part of an array, or deleted if there is none. */
+  public void onChanged(Group group, KeyBound key, byte @Nullable [] value, int at, int length) {
     synchronized (ring) {
       int slot = open(group) < 0 ? ~0 : known.find(key);
       if (slot < 0 && (value == null || !known.isJoined(~slot - 1))) {
@@ -175,23 +173,20 @@ public final class RowCache {
       if (value == null) {
         known.delete(slot);
       } else {
-        set(group, slot, key, value);
+        set(group, slot, key, value, at, length);
       }
       known.endChange();
     }
   }
 
-  private void set(Group group, int slot, KeyBound key, Text value) {
-    int length = value.lengthInBytes();
+  private void set(Group group, int slot, KeyBound key, byte[] value, int at, int length) {
     if (slot >= 0 && known.isRow(slot) && known.valueLength(slot) == length) {
-      value.copyTo(changedValue, 0);
-      known.overwrite(slot, changedValue);
+      known.overwrite(slot, value, at);
     } else if (makeRoom(group, KnownRows.SLOT_BYTES + key.length + length)) {
-      value.copyTo(changedValue, 0);
       if (slot < 0) {
-        known.insertRow(~slot, key, changedValue, 0, length);
+        known.insertRow(~slot, key, value, at, length);
       } else {
-        known.replace(slot, key, changedValue, length);
+        known.replace(slot, key, value, at, length);
       }
     } else {
       known.clear();

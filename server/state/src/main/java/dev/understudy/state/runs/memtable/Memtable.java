@@ -1,6 +1,5 @@
 package dev.understudy.state.runs.memtable;
 
-import dev.understudy.api.Text;
 import dev.understudy.state.runs.block.Item;
 import dev.understudy.state.runs.block.KeyBound;
 import dev.understudy.state.runs.block.LayerCursor;
@@ -172,18 +171,19 @@ public final class Memtable {
     return into.high.compareTo(key) > 0;
   }
 
-  /** Sets the row that follows the cut, or deletes it if there is no value. */
-  public void put(int group, KeyBound key, @Nullable Text value, Item probe) {
+  /** Sets the row that follows the cut to a part of an array, or deletes it if there is none. */
+  public void put(
+      int group, KeyBound key, byte @Nullable [] value, int valueAt, int length, Item probe) {
     int place = order.floor(group, key, true, probe);
     boolean held = holds(group, place, key, probe);
     if (held && value == null && probe.kind != Item.ROW) {
       return;
     } else if (held && probe.kind == Item.GAP) {
       carve(group, key, new KeyBound().set(key, true), probe);
-      put(group, key, value, probe);
+      put(group, key, value, valueAt, length, probe);
       return;
     }
-    int length = value == null ? 0 : value.lengthInBytes();
+
     int size = Item.size(key.length, length);
     byte[] array = probe.bytes;
     int at = probe.start;
@@ -200,7 +200,7 @@ public final class Memtable {
     }
     int bodyAt = Item.begin(array, at, value == null ? Item.DELETED : Item.ROW, key, length);
     if (value != null) {
-      value.copyTo(array, bodyAt);
+      System.arraycopy(value, valueAt, array, bodyAt, length);
     }
   }
 

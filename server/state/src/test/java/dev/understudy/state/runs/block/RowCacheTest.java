@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.Rows;
-import dev.understudy.api.Text;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -52,8 +51,7 @@ class RowCacheTest {
 
     void set(byte[] key, byte @Nullable [] value) {
       rows.compute(key, (same, old) -> value);
-      Text text = value == null ? null : Text.view(value, 0, value.length);
-      cache.onChanged(this, KeyBound.before(key), text);
+      cache.onChanged(this, KeyBound.before(key), value, 0, value == null ? 0 : value.length);
     }
 
     void get(byte[] key) {
