@@ -78,6 +78,12 @@ public final class EventsInOrder {
      */
     boolean isAboutToFork;
 
+    /** A recovery may have given an erasure up. */
+    boolean isErasedNow(Cursor cursor) {
+      Committed known = byCursor.get(cursor);
+      return known != null && known.erasedIndex != Long.MAX_VALUE;
+    }
+
     boolean mayBeGivenUp(@Nullable Cursor cursor) {
       return isAboutToFork || givenUp.contains(cursor);
     }
@@ -186,7 +192,7 @@ public final class EventsInOrder {
     removed.forEach(cursor -> expire(partition, entry, cursor, nanos));
     if (group != null) {
       // An erased event is not lost when its place in the feed expires.
-      removed.removeIf(followed.erased::contains);
+      removed.removeIf(followed::isErasedNow);
       group.onFirstApplied(partition, entry, emitted, removed);
       erased.forEach(cursor -> group.onHandled(partition, cursor));
     }
