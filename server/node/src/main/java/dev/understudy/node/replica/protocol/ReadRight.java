@@ -3,13 +3,16 @@ package dev.understudy.node.replica.protocol;
 import dev.understudy.node.link.Link;
 import dev.understudy.node.session.Managers;
 import dev.understudy.protocol.Config;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Whether a primary knows that no successor can have answered a write before a read came (L2). */
 public final class ReadRight {
   private final Primary primary;
   private final Replica replica;
-  private @Nullable Link awaited;
+
+  /** A stream's reads wait for different followers, and each link must call back only once. */
+  private final List<Link> awaited = new ArrayList<>(0);
 
   /** What a read may rely on. */
   public enum Ground {
@@ -71,11 +74,12 @@ public final class ReadRight {
   }
 
   private void await(Link link) {
-    if (awaited != link) {
-      awaited = link;
+    if (!awaited.contains(link)) {
+      awaited.add(link);
       link.afterNextHeartbeat(
           () -> {
-            awaited = null;
+            awaited.remove(link);
+            replica.node.parts.env().reached("a heartbeat wakes waiting reads");
             primary.serveReads();
           });
     }
