@@ -163,6 +163,7 @@ One file for each design decision: the problem, the options tried with their num
 - [Where a fleet's tail comes from](fleet-tail.md)
 - [Four changes for a fleet of thousands](large-fleet-patience.md)
 - [The two fleets again](two-fleets-again.md)
+- [Where the time goes](where-the-time-goes.md)
 
 ## Testing
 

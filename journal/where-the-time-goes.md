@@ -5,3 +5,66 @@
 Do 198 server cores carry the main job, with 60 million users, 300,000 partitions and 1.5 million writes/s, and what takes their time, with no fault, in a failure and in a return?
 One machine of 32 cores cannot say. It holds a sixth of the cores, its nodes have a few peers and clients where the fleet's have 16 and 24, and they share one kernel, one disk and a network that costs almost nothing.
 [Slices](real-fleet.md) have three times promised about twice too much, so this takes the 48 nodes.
+
+## The answer
+
+**They do not carry it.** The fleet peaks at about 1 million writes/s, a twelfth of the hardware's limit. It keeps up with 750,000, but with waits of seconds, so the faults ran at a quarter of the rate.
+The brief's 4,000 machines were not run: this is 48 nodes of 4 cores in 24 racks and three zones, with three managers of 2 cores and 24 machines for the load.
+
+It is one run of f0b6ed9af with `streams = 768` and [one fix](bugs/waiting-reads-multiply.md), TLS and `checks/bench/fleet/main-job.toml`. All 676 million requests of the main load passed the check.
+The machines are virtual, their network runs through tunnels that use their cores, and their speeds differ by a factor of two. `checks/bench/fleet/table` prints all but the last row.
+
+| | Start | Preload | Steady | Rack killed | Rack returns | Zone and leader cut off | Zone returns | Half the rate | The full rate | 36 s after that | Zipf 1.2 | Read back, check |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Thousands of writes/s offered |  |  | 359 | 359 | 359 | 359 | 359 | 750 | 1,437 | 375 | 375 |  |
+| Carried |  | 1,289 | 360 | 367 | 360 | 380 | 359 | 738 | 984 | 371 | 308 |  |
+| **Seconds taken / the limit** | 34 | 326 / 37 | 36 / 1.1 | 11 / 0.3 | 46 / 1.4 | 16 / 0.5 | 50 / 1.6 | 58 / 3.2 | 60 / 2.6 | 20 / 0.6 | 61 / 0.8 | 114 / 7.9 |
+| **Half / 90% / the last machine finished, s** | 32 / 32 / 34 | 271 / 292 / 326 | 36 / 36 / 36 | 10 / 11 / 11 | 46 / 46 / 46 | 16 / 16 / 16 | 50 / 50 / 50 | 52 / 53 / 58 | 44 / 57 / 60 | 20 / 20 / 20 | 30 / 30 / 61 | 82 / 102 / 114 |
+| Half / 90% / the last returning node at work again, s |  |  |  |  | 15 / 37 / 37 |  | 10 / 10 / 13 |  |  |  |  |  |
+| **A write: p50 / p99, ms** |  |  | 51 / 426 | 53 / 279 | 49 / 459 | 43 / 885 | 47 / 246 | 98 / 6,029 | 5,767 / 28,312 | 51 / 2,490 | 55 / 56,623 |  |
+| The bare path: p50 / p99 |  |  | 19 / 170 | 18 / 214 | 16 / 190 | 12 / 174 | 15 / 148 | 18 / 184 | 15 / 161 | 16 / 198 | 15 / 173 |  |
+| **The longest write wait on half / 90% / all of the loads, s** |  |  | 4.3 / 4.5 / 4.7 | 0.7 / 0.8 / 0.8 | 7.1 / 7.5 / 7.6 | 1.9 / 2.0 / 2.2 | 1.1 / 1.2 / 1.4 | 8.0 / 12 / 17 | 26 / 32 / 36 | 5.6 / 5.8 / 6.0 | 1.3 / 5.7 / 59 |  |
+| **Computing,** % of the nodes' cores: Understudy / collector and compiler | 3.0 / 10.0 | 22 / 7.9 | 19 / 3.0 | 20 / 3.1 | 21 / 4.0 | 18 / 3.7 | 22 / 3.9 | 28 / 5.8 | 33 / 6.2 | 23 / 4.1 | 14 / 2.6 | 16 / 4.0 |
+| **Sending** | 2.5 | 22 | 24 | 22 | 23 | 15 | 24 | 22 | 21 | 24 | 24 | 8.2 |
+| **Disk:** in the kernel / idle meanwhile | 0.2 / 0.5 | 3.3 / 1.9 | 2.1 / 2.0 | 2.3 / 1.9 | 2.4 / 1.9 | 2.0 / 1.3 | 2.7 / 2.0 | 2.1 / 1.4 | 2.0 / 1.2 | 2.7 / 1.9 | 2.6 / 2.7 | 1.1 / 0.6 |
+| Measuring, and all else | 7.0 | 2.7 | 2.7 | 2.7 | 2.7 | 2.2 | 2.7 | 2.8 | 2.8 | 2.7 | 3.1 | 3.4 |
+| **Waiting:** for the host / for work | 9.1 / 68 | 13 / 28 | 15 / 32 | 14 / 34 | 12 / 32 | 7.6 / 50 | 12 / 31 | 14 / 24 | 11 / 24 | 12 / 30 | 16 / 35 | 9.4 / 57 |
+| A node's loop, % of one core: runs / waits for a core | 4.0 / 0.5 | 57 / 20 | 53 / 19 | 52 / 19 | 55 / 19 | 43 / 12 | 55 / 20 | 61 / 22 | 68 / 20 | 56 / 20 | 48 / 17 | 24 / 7.9 |
+| Its workers together | 0.0 / 0.0 | 34 / 33 | 33 / 28 | 33 / 29 | 34 / 29 | 30 / 21 | 35 / 29 | 58 / 38 | 66 / 35 | 35 / 29 | 19 / 18 | 38 / 9.6 |
+| A load's loop |  | 37 / 3.9 | 46 / 11 | 46 / 12 | 46 / 11 | 45 / 10 | 44 / 9.6 | 62 / 8.9 | 83 / 5.8 | 49 / 10 | 39 / 9.3 |  |
+| The mean write waits for, ms: client and network / the primary's queue / logs and backups |  |  | 26 / 19 / 33 | 24 / 8.4 / 37 | 28 / 18 / 33 | 29 / 29 / 28 | 24 / 7.2 / 30 | 335 / 68 / 47 | 6,767 / 183 / 20 | 52 / 42 / 31 | 10,430 / 34 / 7.3 |  |
+| Reconfigurations | 0 | 4,085 | 381 | 256 | 553 | 1,564 | 2,729 | 1,509 | 697 | 662 | 376 | 1,283 |
+| The host took, %: of the last machine / of the median one | 24 / 4.9 | 40 / 6.2 | 35 / 15 | 46 / 18 | 11 / 17 | 28 / 18 | 59 / 14 | 56 / 16 | 52 / 11 | 57 / 12 | 39 / 13 | 13 / 5.5 |
+| The slowest node during the longest wait: its mean write, what its host took, streams that it led |  |  | 0.7 s, 71%, 3 | 0.1 s, 34%, 2 | 1.0 s, 63%, 8 | 1.2 s, 28%, 29 | 0.4 s, 44%, 6 | 0.4 s, 30%, 19 | 0.5 s, 31%, 15 | 2.4 s, 66%, 20 | 0.1 s, 64%, 5 |  |
+| **Why the last were last** | Waiting for others: the layout waits for the last node to start | A slower machine | A slower machine that led | The fault | A slower machine that led | A slower machine was given more work | Not traced | Slower machines | Slower machines, and then the loads' own | A slower machine that led | More work: one key has 19% of the calls | Not traced |
+
+### How it is counted
+
+- **The limit.** With nothing else running, the median machine sent 137 MiB/s and wrote 528. A write must send about 600 bytes and write about 900, so the networks allow 11.5 million writes/s, and the disks 30.
+  The processors allow about 60, going by a bare prototype that does the same mix in 2.9 µs a write. The limit of a phase is its writes at 11.5 million a second, or the check's inboxes at the networks' rate.
+  A round lasts as long as its load is offered, so its real limit is the *bare path*: one packet that takes a write's hops and syncs on the same busy machines.
+- **Finished** is when a node first served, when a load had preloaded or checked, or when it had its last answer, to within a second. A wait runs from when the write was due.
+- **The shares** come from each machine's `/proc`, once a second, up to the 90%. Sending is the loop's time in the kernel, the tunnel and the kernel's workers, which a profile showed to be mostly the tunnel's.
+  Disk is the kernel time of the node's other threads but the workers. The primary's queue is what a trivial read takes inside a node, and the logs and backups are what an append takes more.
+- **Flaws.** One load missed the rounds of the faults and of the full rate, so they have 23 of 24 parts. Half the rate came first, with no warm-up. The zone was cut 1 s into its phase, for 15 s, and the rack was down for 10 s.
+  The data was on the machines' root disks of 32 GB. With Zipf 1.2, new loads took fresh users, and the seven with the hottest keys had not ended their check when the machines were given back. The other 17 passed.
+
+## What it says
+
+1. **The longest waits need no fault.** At a quarter of the rate, writes waited 4.7, 7.6 and 6.0 s, where a killed rack cost 0.8 s and a zone 2.2. Each time one node had lost two thirds of its time to its host, and still led.
+   In the two cases that were traced it was the same node. It had been relieved, was given 3 and 8 streams back while it was as slow as before, and kept them for 5 and 11 s while its calls took 1 to 3 s.
+   Both times it lost them only by being judged silent. The zone's failover likewise gave 29 streams to a node that was losing a third of its time, and relieved it after 5 s. *So move the slow ones' work, at once and for good.*
+2. **The typical write mostly waits for a core.** A third of the cores are idle, yet a loop is runnable and not running for a fifth of its time, and hosts take a seventh of everything. The bare path's p99 is 170 ms there, and in seconds without such a node the product's is about 250.
+3. **Most of the cost is for each turn, and not for each write.** From a quarter of the rate to the peak, a node's writes grow 2.7 times, its loop's time 1.3 times and its packets 1.2 times. Sending takes a quarter of the cores at any rate.
+4. **At the peak the one loop is full,** running or waiting for a core for 88% of its time and losing most of the rest to the host, while a quarter of the cores idle. Its profile is flat.
+   It spends 33 µs for each write that the node leads, and the workers 32. A quarter of the workers' time goes to warming memory, as 18,750 partitions fit in no cache.
+5. **The loads' clients are full at the peak too,** at 45,000 to 60,000 calls/s each, so the peak may be theirs in part. The longest waits there are of loads on slow hosts.
+6. **The fleet never rests.** It made ten reconfigurations a second with no fault, and copied about one stream a second from slow nodes to others.
+7. **One key takes about 20,000 calls/s,** through a client and a node that do other work too. The loads without the hottest keys waited 1.3 s beside it.
+
+## The first try
+
+f0b6ed9af itself collapsed at the full rate, to 790,000 writes/s and waits of 88 s. Eight loops [span for good](bugs/waiting-reads-multiply.md), also once the load had gone, and more did so in the read-back, which missed 0.4% of the keys. No answer was wrong.
+We first took the 2,900 reconfigurations of that minute for the cause. What showed the real one was nodes that led nothing, with a full loop and idle workers.
+
+The two runs took 187 core-hours.

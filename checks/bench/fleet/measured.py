@@ -81,7 +81,7 @@ class Machine:
             before, after = self.samples[index - 1], self.samples[index]
             gained["seconds"] += self.times[index] - self.times[index - 1]
             for name, value in after.items():
-                if name[0] != "metrics" or ("metrics", "at") in before:
+                if name[0] != "metrics" or name in before:
                     gained[name] += max(0, value - before.get(name, 0))
         return gained
 
@@ -126,7 +126,7 @@ class Run:
             if first := [it.all(step)[0] for it in machines if it.all(step)]:
                 found.append(Phase(name, step, min(it["began"] for it in first), max(it["at"] for it in first)))
         marks = sorted((it["began"], " ".join(it["words"])) for each in self.machines for it in each.all("mark"))
-        for measured in self.loads[0].all("measured"):
+        for measured in {it["start"]: it for load in self.loads for it in load.all("measured")}.values():
             reports = {load.host: it["report"] for load in self.loads for it in load.all("measured")
                        if it["start"] == measured["start"]}
             end = measured["start"] + measured["seconds"]
