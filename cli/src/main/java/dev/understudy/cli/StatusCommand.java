@@ -9,10 +9,13 @@ import dev.understudy.protocol.GroupLag;
 import dev.understudy.protocol.KeyLoad;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Rack;
+import dev.understudy.protocol.operations.Event;
+import dev.understudy.protocol.operations.OperatorMessage.AskHistory;
 import dev.understudy.protocol.operations.OperatorMessage.AskKey;
 import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
 import dev.understudy.protocol.operations.OperatorMessage.CopyStatus;
 import dev.understudy.protocol.operations.OperatorMessage.DiskStatus;
+import dev.understudy.protocol.operations.OperatorMessage.History;
 import dev.understudy.protocol.operations.OperatorMessage.Leaderless;
 import dev.understudy.protocol.operations.OperatorMessage.ManagerStatus;
 import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
@@ -21,6 +24,8 @@ import dev.understudy.protocol.operations.OperatorMessage.Refused;
 import dev.understudy.protocol.operations.OperatorMessage.Reply;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,6 +43,8 @@ import picocli.CommandLine.Option;
     description = "Shows what serves, what is being repaired, and where a key lives.")
 final class StatusCommand implements Callable<Integer> {
   private static final int SHOWN = 10;
+  private static final int SHOWN_MOVES = 5;
+  private static final int SEARCHED_EVENTS = 100;
 
   @Mixin private ClusterOptions cluster = new ClusterOptions();
 
@@ -63,18 +70,37 @@ final class StatusCommand implements Callable<Integer> {
       PartitionStatus partition =
           key == null ? null : operations.ask(new AskKey(key), PartitionStatus.class);
       List<NodeStatus> nodes = listNodes ? operations.nodes() : List.of();
+      List<String> moves = recentMoves(operations);
       if (output.json()) {
         Map<String, @Nullable Object> fields = fields(status, partition);
+        fields.put("moves", moves);
         if (listNodes) {
           fields.put("node_list", nodes);
         }
         System.out.println(Json.line(fields));
       } else {
         print(status, partition);
+        moves.forEach(move -> System.out.println("Moved at " + move));
         nodes.forEach(StatusCommand::print);
       }
     }
     return 0;
+  }
+
+  /** The latest moves of primaries for balance, with their times and reasons. */
+  private static List<String> recentMoves(Operations operations) {
+    return operations
+        .ask(new AskHistory(Long.MAX_VALUE, SEARCHED_EVENTS), History.class)
+        .events()
+        .stream()
+        .filter(Event::isMoveForBalance)
+        .limit(SHOWN_MOVES)
+        .map(
+            event ->
+                Instant.ofEpochMilli(event.wallMillis()).truncatedTo(ChronoUnit.SECONDS)
+                    + ": "
+                    + event.reason())
+        .toList();
   }
 
   private static Map<String, @Nullable Object> fields(Leaderless waiting) {

@@ -7,8 +7,6 @@ package dev.understudy.manager;
  * @param copiesPerNode full copies that one node may send, and receive, at a time
  * @param copiesPerRack full copies that may leave, and enter, one rack at a time
  * @param rebalance whether primaries and replicas are evened out unasked
- * @param balanceByWait whether the nodes decide which primaries move. The nodes' option of that
- *     name says what it gains, and why it is off.
  * @param streamsPerLoop how many streams each loop should lead, or 0 to leave streams and lone
  *     partitions as they are. With 16, streams divide and merge by themselves, and a released
  *     cluster gathers its partitions. It is off until streams are the default; turn it on to grow a
@@ -19,9 +17,8 @@ public record Policy(
     int copiesPerNode,
     int copiesPerRack,
     boolean rebalance,
-    boolean balanceByWait,
     int streamsPerLoop) {
-  public static final Policy DEFAULTS = new Policy(60_000_000_000L, 4, 200, true, false, 0);
+  public static final Policy DEFAULTS = new Policy(60_000_000_000L, 4, 200, true, 0);
 
   public Policy {
     if (copyDelayNanos < 0 || copiesPerNode < 1 || copiesPerRack < 1) {

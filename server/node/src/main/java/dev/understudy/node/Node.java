@@ -417,7 +417,7 @@ public final class Node {
                   : parts.clock().undisputedMillis(millis));
       parts.clock().onTick(options.timing().tickNanos());
       replicas = new Replicas(parts, budget, bootNanos, version, provenBoots, this::onRouteChanged);
-      balancer = options.balancesByWait() ? new PrimaryBalancer(replicas.host) : null;
+      balancer = new PrimaryBalancer(replicas.host);
       Schema own = service.description();
       startWorkFor(own);
       startWorkFor(Schema.decode(schema));
@@ -529,9 +529,7 @@ public final class Node {
           .onTick(parts.clock().turnNanos(), options.loops(), parts.switchboard().level())) {
         parts.managers().reportSoon();
       }
-      if (balancer != null) {
-        balancer.onTick();
-      }
+      Objects.requireNonNull(balancer).onTick();
       Objects.requireNonNull(replicas).onTick(health());
       Objects.requireNonNull(calls).onTick();
       if (mail != null) {
@@ -585,6 +583,13 @@ public final class Node {
     public void onReady(int partition) {
       if (replicas != null) {
         replicas.onReady(partition);
+      }
+    }
+
+    @Override
+    public void onLongCall(int partition, long nanos) {
+      if (replicas != null) {
+        replicas.onLongCall(partition, nanos);
       }
     }
 

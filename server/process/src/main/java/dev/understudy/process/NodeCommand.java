@@ -111,8 +111,7 @@ public final class NodeCommand implements Callable<Integer> {
                         server.managers(),
                         Tuning.timing(settings),
                         memory.fit(Tuning.log(settings)),
-                        state,
-                        Tuning.balancesByWait(settings)))
+                        state))
             .toList();
     String name = NodeIds.processName(id);
     long turnGapNanos = settings.number("turn_gap", Pacing.DEFAULT_LONGEST_GAP_NANOS);

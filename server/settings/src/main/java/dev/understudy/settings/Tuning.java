@@ -84,12 +84,7 @@ public final class Tuning {
         usual.copiesPerNode(),
         usual.copiesPerRack(),
         usual.rebalance(),
-        balancesByWait(settings),
         settings.count("regroup", usual.streamsPerLoop()));
-  }
-
-  public static boolean balancesByWait(Settings settings) {
-    return settings.flag("balance_by_wait", Policy.DEFAULTS.balanceByWait());
   }
 
   public static ClusterPlan plan(

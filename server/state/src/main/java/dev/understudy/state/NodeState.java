@@ -137,5 +137,8 @@ public interface NodeState {
 
     /** The partition's state was found damaged, and no longer exists. */
     void onDamaged(int partition);
+
+    /** A call has taken the worker so long, which is more than the usual. */
+    default void onLongCall(int partition, long nanos) {}
   }
 }

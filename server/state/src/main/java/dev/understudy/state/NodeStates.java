@@ -485,6 +485,11 @@ public final class NodeStates implements NodeState {
     }
 
     @Override
+    public void onLongCall(int partition, long nanos) {
+      listeners.forEach(listener -> listener.onLongCall(partition, nanos));
+    }
+
+    @Override
     public void onMode(int partition, Mode mode) {
       modeChanges++;
       if (mode == Mode.OPEN) {

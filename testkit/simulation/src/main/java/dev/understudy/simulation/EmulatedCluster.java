@@ -111,8 +111,7 @@ public final class EmulatedCluster implements Targets.View {
                       managerAddresses,
                       timing,
                       log,
-                      ownStateSettings.getOrDefault(node, state),
-                      Tuning.balancesByWait(scenario.settings())),
+                      ownStateSettings.getOrDefault(node, state)),
                   machine,
                   env);
       nodes.add(host(prefix + "node:" + node, fleet.rackOf(node), fleet.loops(), program));

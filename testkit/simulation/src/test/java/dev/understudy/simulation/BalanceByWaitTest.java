@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
-import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.Config;
 import dev.understudy.workload.report.Report;
 import dev.understudy.workload.scenario.Scenario;
@@ -14,11 +13,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** With {@code balance_by_wait}, primaries go where their calls would wait less. */
+/** Primaries go where their calls would wait less. */
 class BalanceByWaitTest {
   @Test
   void aSlowNodeShedsItsPrimariesAndGetsThemBackOnceItIsQuick() {
-    try (BusyFleet fleet = new BusyFleet(1, 6, true)) {
+    try (BusyFleet fleet = new BusyFleet(1, 6)) {
       fleet.story.node(0).slowWorkers(60_000_000);
       fleet.story.run(ofSeconds(4));
       assertTrue(fleet.led(0) <= BusyFleet.EVEN_SHARE / 2, fleet.led(0) + " are left");
@@ -31,7 +30,7 @@ class BalanceByWaitTest {
 
   @Test
   void itDoesSoBesideALostZoneToo() {
-    try (BusyFleet fleet = new BusyFleet(1, 6, true)) {
+    try (BusyFleet fleet = new BusyFleet(1, 6)) {
       fleet.loseZone(2);
       fleet.story.run(ofSeconds(3));
       long before = fleet.led(0);
@@ -44,7 +43,7 @@ class BalanceByWaitTest {
 
   @Test
   void noPrimaryStopsForAMoveWhileNoManagerLeads() {
-    try (BusyFleet fleet = new BusyFleet(1, 6, true)) {
+    try (BusyFleet fleet = new BusyFleet(1, 6)) {
       List<Config> before = fleet.configs();
       fleet.story.managers().forEach(Machine::pause);
       fleet.story.node(0).slowWorkers(60_000_000);
@@ -56,7 +55,7 @@ class BalanceByWaitTest {
 
   @Test
   void aRestartedNodeGetsItsShareBesideADeadOne() {
-    try (BusyFleet fleet = new BusyFleet(1, 3, true)) {
+    try (BusyFleet fleet = new BusyFleet(1, 3)) {
       fleet.loaded = false;
       fleet.story.stop(0, Machine::kill);
       fleet.story.run(ofSeconds(3));
@@ -71,11 +70,10 @@ class BalanceByWaitTest {
   @ParameterizedTest
   @ValueSource(strings = {"rate = 700", "rate = 1020"})
   void nothingMovesAmongNodesThatAreEquallyBusy(String load) {
-    assertEquals(0, run("users = 20_000; zipf = 0; " + load, true).number("reconfigurations"));
+    assertEquals(0, run("users = 20_000; zipf = 0; " + load).number("reconfigurations"));
   }
 
   @Test
-  @ExpectedToFail(value = "near the peak, queues differ by chance", with = "expected: <0.0>")
   void norAtTheirPeak() {
     nothingMovesAmongNodesThatAreEquallyBusy("in_flight = 200");
   }
@@ -83,28 +81,26 @@ class BalanceByWaitTest {
   @Test
   void hotKeysThatShareANodeArePartedAndThenStay() {
     String hot = "users = 3; zipf = 0; rate = 720";
-    Report parted = run(hot, true);
+    Report parted = run(hot);
 
-    assertTrue(run(hot, false).number("write_p50_ms") > 500);
     assertTrue(parted.number("write_p50_ms") < 50, parted.toText());
     assertTrue(parted.number("reconfigurations") <= 6, parted.toText());
   }
 
   @Test
   void aKeyThatMakesItsOwnQueueIsNotPassedRound() {
-    Report report = run("users = 1; rate = 40; duration = '30s'", "20ms", true);
+    Report report = run("users = 1; rate = 40; duration = '30s'", "20ms");
     assertEquals(0, report.number("reconfigurations"));
   }
 
-  private static Report run(String load, boolean byWait) {
-    return run(load, "2500us", byWait);
+  private static Report run(String load) {
+    return run(load, "2500us");
   }
 
-  private static Report run(String load, String call, boolean byWait) {
+  private static Report run(String load, String call) {
     String text =
-        "[fleet]; nodes = 3; partitions = 60; [workload]; %s; [settings]; cpu_call = '%s';"
-            + " balance_by_wait = %b";
-    Scenario scenario = Scenario.parse(text.formatted(load, call, byWait).replace("; ", "\n"));
+        "[fleet]; nodes = 3; partitions = 60; [workload]; %s; [settings]; cpu_call = '%s'";
+    Scenario scenario = Scenario.parse(text.formatted(load, call).replace("; ", "\n"));
     Report report = new Simulation(scenario, Subject.inbox(), 1).run().report();
     assertEquals(List.of(), report.violations());
     return report;

@@ -36,10 +36,6 @@ final class BusyFleet implements AutoCloseable {
   private long longestNanos;
 
   BusyFleet(long seed, int nodes) {
-    this(seed, nodes, false);
-  }
-
-  BusyFleet(long seed, int nodes, boolean balancesByWait) {
     this.nodes = nodes;
     users = new String[EVEN_SHARE * nodes];
     story =
@@ -53,8 +49,6 @@ final class BusyFleet implements AutoCloseable {
             3,
             "fleet.partitions",
             users.length,
-            "settings.balance_by_wait",
-            balancesByWait,
             "settings.cpu_write",
             "600us",
             "settings.cpu_message",

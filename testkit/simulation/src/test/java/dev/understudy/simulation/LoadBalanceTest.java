@@ -17,17 +17,31 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** What the managers move when a few partitions take most of the requests. */
+/** What moves when a few partitions take most of the requests. */
 class LoadBalanceTest {
+  private static final int ROUNDS_A_SECOND = 100;
   private static final int NODES = 9;
   private static final int PARTITIONS = 180;
 
-  /** A node must stay hot for a minute. */
+  /** Each copy waits until a node has stayed hot for half a minute. */
   private static final Duration SETTLING = Duration.ofSeconds(90);
 
+  /** A node can run 100 calls a second. */
   private final Story story =
-      new Story(1, "fleet.nodes", NODES, "fleet.racks", 3, "fleet.partitions", PARTITIONS);
+      new Story(
+          1,
+          "fleet.nodes",
+          NODES,
+          "fleet.racks",
+          3,
+          "fleet.partitions",
+          PARTITIONS,
+          "settings.cpu_call",
+          "10ms");
+
   private final String[] users = new String[PARTITIONS];
+  private final int[] owed =
+      IntStream.range(0, PARTITIONS).map(each -> 37 * each % ROUNDS_A_SECOND).toArray();
   private final int[] rates = new int[PARTITIONS];
 
   LoadBalanceTest() {
@@ -44,7 +58,7 @@ class LoadBalanceTest {
 
   @Test
   void twoHotPartitionsStopSharingAPrimaryWithoutACopy() {
-    int[] hot = heat(2, 600, config -> config.primary().node() == 0);
+    int[] hot = heat(2, 60, config -> config.primary().node() == 0);
     List<Set<Integer>> holders = holders();
     settle();
     assertNotEquals(primaryOf(hot[0]), primaryOf(hot[1]));
@@ -53,24 +67,24 @@ class LoadBalanceTest {
 
   @Test
   void aNodeThatLeadsManyWarmPartitionsIsRelieved() {
-    heat(16, 80, config -> config.primary().node() == 0);
+    heat(16, 8, config -> config.primary().node() == 0);
     settle();
-    assertTrue(busiestNode() <= 1000, "a node takes " + busiestNode());
+    assertTrue(busiestNode() <= 100, "a node takes " + busiestNode());
   }
 
   @Test
   void aHotPartitionIsNotHandedToANodeThatIsNearlyAsBusy() {
-    int[] hot = heat(2, 520, config -> config.primary().node() == 0);
+    int[] hot = heat(2, 52, config -> config.primary().node() == 0);
     int neighbour = config(hot[0]).members().stream().mapToInt(m -> m.node()).max().orElseThrow();
-    heat(20, 45, config -> config.primary().node() == neighbour);
+    heat(15, 6, config -> config.primary().node() == neighbour);
     settle();
-    assertTrue(busiestNode() <= 1000, "a node takes " + busiestNode());
+    assertTrue(busiestNode() <= 100, "a node takes " + busiestNode());
   }
 
   @Test
   void replicasMoveWhenEveryMemberIsBusy() {
     Set<Integer> crowded = holders().get(0);
-    int[] hot = heat(5, 520, config -> crowded.containsAll(config.nodes()));
+    int[] hot = heat(5, 52, config -> crowded.containsAll(config.nodes()));
     settle();
     assertEquals(5, Arrays.stream(hot).map(this::primaryOf).distinct().count());
     assertTrue(holders().stream().allMatch(nodes -> nodes.size() == 3));
@@ -78,19 +92,28 @@ class LoadBalanceTest {
 
   @Test
   void oneHotPartitionStaysWhereItIs() {
-    heat(1, 1100, config -> true);
+    heat(1, 90, config -> true);
     List<Config> before = configs();
     story.run(SETTLING);
     assertEquals(before, configs());
   }
 
   @Test
-  void aPassingSkewMovesNothing() {
-    heat(2, 600, config -> config.primary().node() == 0);
-    List<Config> before = configs();
-    story.run(Duration.ofSeconds(45));
+  void aPassingSkewCopiesNothing() {
+    Set<Integer> crowded = holders().get(0);
+    heat(5, 52, config -> crowded.containsAll(config.nodes()));
+    List<Set<Integer>> before = holders();
+    story.run(Duration.ofSeconds(20));
     Arrays.fill(rates, 0);
-    story.run(Duration.ofSeconds(45));
+    story.run(Duration.ofSeconds(70));
+    assertEquals(before, holders());
+  }
+
+  @Test
+  void aSkewThatKeepsNoCallWaitingMovesNothing() {
+    heat(2, 20, config -> config.primary().node() == 0);
+    List<Config> before = configs();
+    story.run(SETTLING);
     assertEquals(before, configs());
   }
 
@@ -115,18 +138,19 @@ class LoadBalanceTest {
     return hot;
   }
 
-  /** A fifth of a second's reads at a time, which the emulator runs faster than single ones. */
   private void offerLoad() {
     TypedMethod unread = story.inbox.contract().method("unread");
     for (int partition = 0; partition < PARTITIONS; partition++) {
-      for (int i = 0; i < rates[partition] / 5; i++) {
+      owed[partition] += rates[partition];
+      if (owed[partition] >= ROUNDS_A_SECOND) {
+        owed[partition] -= ROUNDS_A_SECOND;
         story.client.client.read(
             users[partition],
             unread.encode(users[partition]),
             (outcome, result) -> assertEquals(Outcome.OK, outcome));
       }
     }
-    story.client.env.schedule(200_000_000, this::offerLoad);
+    story.client.env.schedule(1_000_000_000 / ROUNDS_A_SECOND, this::offerLoad);
   }
 
   private int busiestNode() {

@@ -108,26 +108,29 @@ class SaturationTest {
   /** As a healthy node is while its code is being compiled. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
-  void aMachineThatIsFlatOutForAWhileKeepsItsRoles(long seed) {
+  void aMachineThatIsFlatOutForAWhileStaysAMemberAndGetsItsPrimariesBack(long seed) {
     start(seed);
-    List<Config> before = configs();
     story.node(0).scaleProcessorTime(235);
-    assertTrue(longestWaitMillis(16_000) > 50, "the node was meant to fall behind");
+    long waited = longestWaitMillis(6000);
+    assertTrue(waited > 50, "the node was meant to fall behind");
+    assertAtMost(1000, waited);
+    assertAtMost(100, longestWaitMillis(10_000));
     story.node(0).scaleProcessorTime(100);
-    story.run(Duration.ofSeconds(3));
-    assertEquals(before, configs());
+    story.await(() -> led(0) >= EVEN_SHARE * 6 / 7);
+    assertEquals(0, story.count(Seen.decided(Event.Kind.NODE_SATURATED, Event.Kind.DISK_SLOW)));
   }
 
   @Test
-  void aMachineThatNoneCouldReplaceKeepsItsRolesUnlessItCrawlsForLong() {
+  void aMachineThatNoneCouldReplaceStaysAMemberUnlessItCrawlsForLong() {
     start(1, 3);
     story.nodes().forEach(node -> node.scaleProcessorTime(50));
-    List<Config> before = configs();
     story.node(0).scaleProcessorTime(250);
-    story.run(Duration.ofSeconds(2));
+    assertTrue(longestWaitMillis(2000) > 400, "the node was meant to hold writes up");
     story.node(0).scaleProcessorTime(50);
-    assertTrue(longestWaitMillis(6000) > 400, "the node was meant to hold writes up");
-    assertEquals(before, configs());
+    story.run(Duration.ofSeconds(6));
+    assertEquals(0, story.count(Seen.decided(Event.Kind.NODE_SATURATED, Event.Kind.DISK_SLOW)));
+    assertEquals(PARTITIONS, held(0));
+    story.await(() -> led(0) >= PARTITIONS / 3 * 9 / 10);
 
     story.node(0).scaleProcessorTime(250);
     story.run(Duration.ofSeconds(6));

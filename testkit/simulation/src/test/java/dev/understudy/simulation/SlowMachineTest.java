@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A machine that cannot carry its share gets only what it has shown that it can. */
 class SlowMachineTest {
   @Test
-  void itIsSoonRelievedAndRegainsItsPrimariesOnlyUnderLoad() {
+  void itIsSoonRelievedAndRegainsItsPrimariesOnceItIsQuick() {
     try (BusyFleet fleet = new BusyFleet(1, 6)) {
       fleet.story.node(0).scaleProcessorTime(300);
       assertWaitsUnder(1000, fleet, 5);
@@ -25,12 +25,25 @@ class SlowMachineTest {
 
       fleet.loaded = false;
       fleet.story.run(ofSeconds(30));
-      assertEquals(0, fleet.led(0));
       assertEquals(0, fleet.shortOfAMember());
 
       fleet.loaded = true;
       fleet.story.node(0).scaleProcessorTime(100);
       fleet.story.await(() -> fleet.led(0) >= EVEN_SHARE - 1);
+    }
+  }
+
+  @Test
+  void whatItRegainsInALullCostsNoMoreThanItsFirstSlowness() {
+    try (BusyFleet fleet = new BusyFleet(1, 6)) {
+      fleet.story.node(0).scaleProcessorTime(300);
+      fleet.story.run(ofSeconds(5));
+      fleet.loaded = false;
+      fleet.story.run(ofSeconds(30));
+
+      fleet.loaded = true;
+      assertWaitsUnder(1000, fleet, 5);
+      assertEquals(0, fleet.led(0));
     }
   }
 
@@ -139,7 +152,9 @@ class SlowMachineTest {
         story.node(0).resume();
         story.run(ofMillis(50));
       }
-      assertEquals(0, story.count(Seen.decided(Event.Kind.NODE_SATURATED)));
+      story.run(ofSeconds(4));
+      assertEquals(
+          0, story.count(Seen.decided(Event.Kind.NODE_SATURATED, Event.Kind.RECONFIGURED)));
     }
   }
 

@@ -24,6 +24,11 @@ public record Event(
     };
   }
 
+  /** Whether it tells of primaries that have moved for balance. */
+  public boolean isMoveForBalance() {
+    return kind == Kind.RECONFIGURED && subject >= 0;
+  }
+
   /** What happened. */
   public enum Kind {
     LAID_OUT,
@@ -53,7 +58,7 @@ public record Event(
     NODE_OPERATED,
     /** The subject is the partition. */
     PARTITION_FORCED,
-    /** A summary of one batch of changes to partitions. */
+    /** A summary of changes to partitions. It has a subject if that node has asked for them. */
     RECONFIGURED,
     SCHEMA_ENABLED,
     /** Some partitions go on with one copy, as no other node can stand in. */

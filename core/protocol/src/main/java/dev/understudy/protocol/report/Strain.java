@@ -8,9 +8,9 @@ package dev.understudy.protocol.report;
  * @param behindMillis for how long it has been behind since it started
  * @param holdingMillis the part of that in which it was behind even with its work as a backup
  * @param heldMillis how long it keeps each of its peers' writes, or 0 if it is not behind with them
- * @param laterCalls how many timers, messages and the like it has run since it started
+ * @param workMicros what the calls that it leads take in a second
  */
 public record Strain(
-    int busyPercent, long behindMillis, long holdingMillis, long heldMillis, long laterCalls) {
+    int busyPercent, long behindMillis, long holdingMillis, long heldMillis, long workMicros) {
   public static final Strain NONE = new Strain(0, 0, 0, 0, 0);
 }

@@ -2,58 +2,48 @@ package dev.understudy.manager.decide;
 
 import dev.understudy.manager.Policy;
 import dev.understudy.manager.health.NodeView;
-import dev.understudy.manager.work.Backoff;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
-import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ReportMessage;
-import dev.understudy.protocol.wire.Levels;
 
 /**
  * Starts the handovers that primaries ask for, since calls would wait less elsewhere. A primary
  * could release its term unasked, but would then serve nothing for as long as no manager leads.
  */
 final class AskedHandovers {
-  /** A node may ask several times a second, and the history is short. */
-  private static final long NOTE_GAP_NANOS = 10_000_000_000L;
 
   private final PartitionFacts facts;
   private final PartitionHolds holds;
   private final Handovers handovers;
   private final Policy policy;
-  private final Backoff noted;
+  private final MoveNotes notes;
 
   AskedHandovers(PartitionFacts facts, PartitionHolds holds, Handovers handovers, Policy policy) {
     this.facts = facts;
     this.holds = holds;
     this.handovers = handovers;
     this.policy = policy;
-    noted = new Backoff(facts.agenda, NOTE_GAP_NANOS, NOTE_GAP_NANOS);
-  }
-
-  /** Whether they take the place of the managers' own choices. */
-  boolean areInUse() {
-    return policy.balanceByWait() && facts.state.level() >= Levels.THIRD;
+    notes = new MoveNotes(facts.agenda);
   }
 
   void start(Member asking, ReportMessage.HandOver request, Round round) {
     NodeView to = facts.fleet.find(request.successor());
-    if (!policy.rebalance() || !areInUse() || to == null || !takesPrimaries(to)) {
+    if (!policy.rebalance() || to == null || !takesPrimaries(to)) {
       return;
     }
-    boolean started = false;
+    int started = 0;
     for (int partition : request.partitions()) {
-      if (isFree(partition, asking, round)) {
-        started |= handovers.tryStart(round.draft(partition), to.node());
+      if (isFree(partition, asking, round)
+          && handovers.tryStart(round.draft(partition), to.node())) {
+        started++;
       }
     }
-    if (started && request.waitMillis() > 0 && !noted.isActive(asking.node())) {
-      noted.strike(asking.node());
-      String reason =
-          "%s hands some of what it leads to %s, since its calls wait %d ms"
-              .formatted(facts.view(asking).name(), to.name(), request.waitMillis());
-      facts.agenda.note(Event.Kind.NODE_SATURATED, asking.node(), reason);
+    if (request.waitMillis() > 0) {
+      facts.fleet.overloadedMachines().onShed(facts.view(asking));
+    }
+    if (started > 0) {
+      notes.add(facts.view(asking), to, started, request.waitMillis());
     }
   }
 

@@ -10,10 +10,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
-/**
- * Relieves overloaded nodes. It evens out primaries and replicas slowly, among nodes that have been
- * calm for a while.
- */
+/** Moves replicas, slowly and among nodes that have been calm for a while. */
 final class Balancer {
   private static final long SECOND_NANOS = 1_000_000_000L;
   private static final long BUSY_PERIOD_NANOS = SECOND_NANOS / 5;
@@ -24,28 +21,17 @@ final class Balancer {
 
   private final PartitionFacts facts;
   private final Fleet fleet;
-  private final Handovers handovers;
   private final Repairs repairs;
-  private final AskedHandovers askedHandovers;
   private final Regroupings regroupings;
   private final Loads loads;
-  private final PrimaryOffload primaryOffload;
   private final Growth growth = new Growth();
   private long dueNanos;
 
-  Balancer(
-      PartitionFacts facts,
-      Handovers handovers,
-      Repairs repairs,
-      AskedHandovers askedHandovers,
-      Regroupings regroupings) {
+  Balancer(PartitionFacts facts, Repairs repairs, Regroupings regroupings) {
     this.regroupings = regroupings;
-    this.askedHandovers = askedHandovers;
     this.facts = facts;
     this.fleet = facts.fleet;
-    this.handovers = handovers;
     this.repairs = repairs;
-    primaryOffload = new PrimaryOffload(facts, handovers);
     loads = new Loads(facts);
     facts.agenda.every(BUSY_PERIOD_NANOS, facts.agenda::wake);
     if (facts.state.isLaidOut()) {
@@ -61,15 +47,11 @@ final class Balancer {
 
   /** Starts some moves if it is time. Each started draft goes to the callback at once. */
   void act(Round round, Consumer<Draft> started) {
-    boolean movesPrimaries = !askedHandovers.areInUse();
-    if (movesPrimaries) {
-      primaryOffload.act(round, started);
-    }
     long now = facts.agenda.now();
+    loads.weigh(now);
     if (now < dueNanos) {
       return;
     }
-    loads.weigh(now);
     growth.sample(facts.state.placement(), now);
     Map<Integer, Boolean> calm = new HashMap<>();
     IntPredicate isCalm = node -> calm.computeIfAbsent(node, this::isCalm);
@@ -80,23 +62,14 @@ final class Balancer {
         facts
             .state
             .placement()
-            .moves(
-                limit,
-                partition -> isMovable(partition, round, isCalm),
-                isCalm,
-                evenOut,
-                movesPrimaries && !regroupings.areUnderWay());
+            .moves(limit, partition -> isMovable(partition, round, isCalm), isCalm, evenOut);
     for (Move move : moves) {
       if (isCalm.test(move.to())) {
         Draft draft = round.draft(move.partition());
-        if (facts.cutPairs.isDoubted(move.to(), draft.members())) {
-          continue;
-        } else if (move.copy()) {
+        if (!facts.cutPairs.isDoubted(move.to(), draft.members())) {
           repairs.tryMove(draft, move.from(), fleet.view(move.to()));
-        } else if (facts.mayLead(draft, move.to()) && facts.canRun(draft, move.to())) {
-          handovers.start(draft, move.to());
+          started.accept(draft);
         }
-        started.accept(draft);
       }
     }
     long idleNanos = Math.max(SECOND_NANOS, fleet.reportIntervalNanos() / 4);
@@ -113,7 +86,7 @@ final class Balancer {
   /** A node that is still owed its old replicas looks emptier than it is. */
   private boolean isCalm(int node) {
     NodeView view = fleet.view(node);
-    if (!fleet.isSteady(view)) {
+    if (!fleet.isSteady(view) || fleet.overloadedMachines().isDoubted(view)) {
       return false;
     }
     for (int partition : view.entry().partitions()) {

@@ -239,7 +239,6 @@ final class PartitionFacts {
     best = prefer(best, each -> !cutPairs.isDoubted(each.node(), draft.members()));
     best = prefer(best, each -> canRun(draft, each.node()));
     best = prefer(best, each -> !fleet.isStoreDoubted(view(each)));
-    best = prefer(best, each -> !fleet.overloadedMachines().isRelieved(view(each)));
     int[] nodes = new int[best.size()];
     for (int i = 0; i < nodes.length; i++) {
       nodes[i] = best.get(i).node();

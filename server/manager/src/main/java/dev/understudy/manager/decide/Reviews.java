@@ -57,7 +57,7 @@ final class Reviews {
     askedHandovers = new AskedHandovers(facts, holds, handovers, policy);
     slots = new CopySlots(fleet, agenda, policy);
     repairs = new Repairs(facts, slots, policy);
-    balancer = new Balancer(facts, handovers, repairs, askedHandovers, regroupings);
+    balancer = new Balancer(facts, repairs, regroupings);
     for (int partition : state.isLaidOut() ? state.unsettled() : new int[0]) {
       slots.track(new Draft(state.config(partition), state.notes(partition)));
       agenda.review(partition);

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * What the leader believes of one node. It runs ahead of the committed record by a batch or two.
  */
 public final class NodeView {
+  private static final int BUSY_PERCENT = 70;
+
   final NodeEntry entry;
   NodeRecord record;
   long markPosition;
@@ -121,9 +123,9 @@ public final class NodeView {
     return report == null ? Strain.NONE : report.strain();
   }
 
-  /** How busy it has been in the last several seconds. */
-  public double usualPercent() {
-    return account.usualPercent;
+  /** Whether its last report shows little time to spare. */
+  public boolean isBusy() {
+    return strain().busyPercent() > BUSY_PERCENT;
   }
 
   public long requestsPerSecond() {

@@ -18,7 +18,7 @@ final class Holder {
 
   static final Comparator<Holder> FITTEST_TO_LEAD_FIRST =
       Comparator.<Holder>comparingInt(holder -> holder.isUp() ? 0 : 1)
-          .thenComparingInt(holder -> holder.primaries + holder.handicap);
+          .thenComparingDouble(Holder::growthWithOneMore);
 
   final int id;
   final List<Copyset> copysets = new ArrayList<>();
@@ -27,20 +27,14 @@ final class Holder {
   int replicas;
   int primaries;
 
-  /** Requests a second. A handover takes its partition's along, ahead of the reports. */
+  /** How many it led a moment ago, up to an even share. */
+  int carried;
+
+  /** What the calls that it leads take, in microseconds a second. */
   double load;
 
   /** Whether its load has been high for long enough to act on. */
   boolean hot;
-
-  /** Whether it has no time for more primaries, however few it leads. */
-  boolean full;
-
-  /** The most replicas and primaries together that it is given while others could take them. */
-  int mostRoles = Integer.MAX_VALUE;
-
-  /** As how many more primaries its being busy counts, when a successor is chosen. */
-  int handicap;
 
   /** From its last report, if that told its space. */
   @Nullable DiskUse disk;
@@ -59,16 +53,12 @@ final class Holder {
     return use == Use.UP;
   }
 
-  boolean isRationed() {
-    return mostRoles != Integer.MAX_VALUE;
-  }
-
-  boolean hasItsRation() {
-    return replicas + primaries >= mostRoles;
-  }
-
-  boolean takesPrimaries() {
-    return !full && !hasItsRation();
+  /**
+   * A node leads few only while it is cold, slow or hot. So successors share a failed node's
+   * primaries in proportion to what each has shown that it can carry.
+   */
+  private double growthWithOneMore() {
+    return (primaries - carried + 1) / (carried + 0.25);
   }
 
   /** See {@link Crowding}. */

@@ -27,8 +27,7 @@ final class HolderChoice {
 
   /**
    * A node with room for that many bytes, and with the least {@link Crowding} beside those staying,
-   * if that is within the limit. Among such, one that stays roomy and within its ration comes
-   * first.
+   * if that is within the limit. Among such, one that stays roomy comes first.
    */
   @Nullable Holder choose(
       List<Holder> staying, int mostCrowding, long bytes, Predicate<Holder> allowed) {
@@ -38,10 +37,7 @@ final class HolderChoice {
           inRack++) {
         for (double fill : FILLS) {
           Predicate<Holder> fits =
-              node ->
-                  holdings.disks.fits(node, bytes, fill)
-                      && (fill == Disks.FULL || !node.hasItsRation())
-                      && allowed.test(node);
+              node -> holdings.disks.fits(node, bytes, fill) && allowed.test(node);
           Holder chosen = chooseWithin(Crowding.of(inZone, inRack), staying, fits);
           if (chosen != null) {
             return chosen;

@@ -182,6 +182,7 @@ final class Holdings {
     if (primaryOf[partition] != NodeIds.NONE) {
       Holder primary = node(primaryOf[partition]);
       primary.primaries += sign;
+      primary.carried = Math.min(primary.carried, primary.primaries);
       primary.load += sign * load(partition);
     }
   }

@@ -14,7 +14,8 @@ import java.util.function.Function;
 
 /**
  * The first placement of a new cluster. Partitions are dealt to a small number of copysets, so a
- * node has few peers however many partitions it holds. The same input gives the same layout.
+ * node has few peers however many partitions it holds. The same input must give the same layout in
+ * every release, as a manager that replays its log works it out anew.
  */
 public final class Layout {
   /** A count is raised until the nodes divide evenly: 4,000 nodes get 9 copysets of three each. */
@@ -84,7 +85,7 @@ public final class Layout {
     }
     for (boolean moved = true; moved; ) {
       moved = false;
-      for (Move move : placement.moves(Integer.MAX_VALUE, any -> true)) {
+      for (Move move : placement.corrections()) {
         moved = true;
         int[] members =
             Arrays.stream(members(move.partition()))

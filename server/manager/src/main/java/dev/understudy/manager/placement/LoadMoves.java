@@ -5,18 +5,24 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans the relief of hot nodes: by handovers, and where all of a busy partition's members are
- * busy, by first giving it an idle one.
+ * Gives a costly partition an idle member, where all of its members are busy. Its primary then
+ * hands it over unasked.
  */
 final class LoadMoves {
-  /** A partition is handed over only if it is this share of its node's load. */
-  static final double HANDOVER_SHARE = 0.03;
+  /** Skewed keys alone put the busiest node at about 1.3 times the mean. */
+  private static final double HOT_FACTOR = 1.5;
 
-  /** A copy costs far more. */
+  /** A partition is copied only if it is this share of its node's load. */
   private static final double COPY_SHARE = 0.1;
+
+  /** At most one partition in this many can be heavy, which leaves enough to even out counts. */
+  private static final double HEAVY_FACTOR = 4;
+
+  private static final double LEAST_HEAVY_LOAD = 20_000;
 
   /** The receiver must end this far below where the giver began, or chance could move it back. */
   private static final double MARGIN = 0.1;
@@ -32,7 +38,20 @@ final class LoadMoves {
     this.choice = choice;
   }
 
-  void relieve(Plan plan, Heat heat) {
+  /** A busy node that stays above this load is relieved. */
+  double hotLoad() {
+    return HOT_FACTOR * upLoads().average().orElse(0);
+  }
+
+  double heavyLoad() {
+    return Math.max(LEAST_HEAVY_LOAD, HEAVY_FACTOR * upLoads().sum() / holdings.partitions());
+  }
+
+  private DoubleStream upLoads() {
+    return holdings.nodes().stream().filter(Holder::isUp).mapToDouble(node -> node.load);
+  }
+
+  void relieve(Plan plan) {
     receivers.keySet().removeIf(plan::mayMove);
     List<Holder> hot =
         holdings.nodes().stream()
@@ -41,47 +60,37 @@ final class LoadMoves {
             .toList();
     for (Holder node : hot) {
       List<Integer> busiest = holdings.busiestLedBy(node);
-      double before = node.load;
-      for (int partition : busiest) {
-        if (node.load > heat.warm() && isWorthMoving(partition, HANDOVER_SHARE, plan)) {
-          handOver(partition, node, plan);
-        }
-      }
       // One copy at a time, since the load that it is meant to take stays until it has ended.
-      if (node.load == before
-          && node.load > heat.hot()
-          && busiest.stream().noneMatch(receivers::containsKey)) {
+      if (busiest.stream()
+          .noneMatch(each -> receivers.containsKey(each) || hasAnIdleMember(each, node))) {
         copyOne(busiest, node, plan);
       }
     }
   }
 
-  private boolean isWorthMoving(int partition, double share, Plan plan) {
+  private boolean hasAnIdleMember(int partition, Holder from) {
+    return holdings.load(partition) >= COPY_SHARE * from.load
+        && holdings.copyset(partition).holders.stream()
+            .anyMatch(to -> couldTake(to, partition, from));
+  }
+
+  private boolean isWorthMoving(int partition, Plan plan) {
     int primary = holdings.primary(partition);
     return primary != NodeIds.NONE
-        && holdings.load(partition) >= share * holdings.node(primary).load
+        && holdings.load(partition) >= COPY_SHARE * holdings.node(primary).load
         && plan.isOpen()
         && plan.isHealthy(holdings.copyset(partition))
         && plan.mayMove(partition);
   }
 
   private boolean couldTake(Holder to, int partition, Holder from) {
-    return to.isUp()
-        && to.takesPrimaries()
-        && to.load + holdings.load(partition) <= (1 - MARGIN) * from.load;
-  }
-
-  private void handOver(int partition, Holder from, Plan plan) {
-    holdings.copyset(partition).holders.stream()
-        .filter(to -> couldTake(to, partition, from))
-        .min(Comparator.comparingDouble(to -> to.load))
-        .ifPresent(to -> plan.handOver(partition, to));
+    return to.isUp() && to.load + holdings.load(partition) <= (1 - MARGIN) * from.load;
   }
 
   /** A backup makes way, so the primary stays until it can hand over to the newcomer. */
   private void copyOne(List<Integer> busiest, Holder from, Plan plan) {
     for (int partition : busiest) {
-      if (!isWorthMoving(partition, COPY_SHARE, plan)) {
+      if (!isWorthMoving(partition, plan)) {
         continue;
       }
       List<Holder> backups = holdings.copyset(partition).without(from);

@@ -28,12 +28,6 @@ public final class Placement {
     DRAINING
   }
 
-  /** Up to this share of its time, a node is judged by its count of primaries alone. */
-  private static final int EASY_PERCENT = 50;
-
-  /** Being busier counts for little, as each successor also has a backlog to work off at once. */
-  private static final int PERCENT_AN_EVEN_SHARE = 200;
-
   private final Holdings holdings;
   private final HolderChoice choice;
   private final LoadMoves loadMoves;
@@ -97,43 +91,10 @@ public final class Placement {
     return holdings.partitionsInFewerRacksThan(Math.min(racks, holdings.replicas));
   }
 
-  /**
-   * Notes how much time a node has left. One that is busy though it leads few is a slow machine,
-   * and must not inherit all of a failed peer's primaries.
-   *
-   * @param full if so, it gets no primary for balance
-   */
-  public void setStrain(int node, int busyPercent, boolean full) {
-    Holder holder = holdings.node(node);
-    int evenShare = holder.replicas / holdings.replicas;
-    int beyondEasy = busyPercent - EASY_PERCENT;
-    holder.full = full;
-    holder.handicap =
-        beyondEasy <= 0
-            ? 0
-            : Math.max(0, evenShare - holder.primaries)
-                + evenShare * beyondEasy / PERCENT_AN_EVEN_SHARE;
-    holder.handicap += holder.isRationed() ? 2 * Math.max(0, evenShare - holder.primaries) : 0;
-  }
-
-  /**
-   * Lets a node have more roles than it has now by only this part of an even share of primaries.
-   */
-  public void ration(int node, double more) {
-    Holder holder = holdings.node(node);
-    holder.mostRoles = holder.replicas + holder.primaries + (int) Math.ceil(more * evenPrimaries());
-  }
-
-  public void endRation(int node) {
-    holdings.node(node).mostRoles = Integer.MAX_VALUE;
-  }
-
-  public boolean leadsItsShare(int node) {
-    return holdings.node(node).primaries >= Band.around(evenPrimaries()).low();
-  }
-
-  private double evenPrimaries() {
-    return (double) holdings.partitions() / Math.max(1, holdings.racks.nodes());
+  /** Takes what each node leads now as what it has shown that it can carry. */
+  public void noteWhatEachCarries() {
+    int even = holdings.partitions() / Math.max(1, holdings.racks.nodes());
+    holdings.nodes().forEach(node -> node.carried = Math.min(node.primaries, even));
   }
 
   /** Takes what a node last said of its disk, which is null if that does not tell its space. */
@@ -165,14 +126,14 @@ public final class Placement {
   }
 
   /** Moves a node's load towards a measurement, by a weight from 0 to 1. */
-  public void blendNodeLoad(int node, long requestsPerSecond, double weight) {
+  public void blendNodeLoad(int node, long workMicros, double weight) {
     Holder holder = holdings.node(node);
-    holder.load = blend(holder.load, requestsPerSecond, weight);
+    holder.load = blend(holder.load, workMicros, weight);
   }
 
-  /** The same for a partition, whose requests are among its primary's. */
-  public void blendPartitionLoad(int partition, long requestsPerSecond, double weight) {
-    holdings.setLoad(partition, blend(holdings.load(partition), requestsPerSecond, weight));
+  /** The same for a partition, whose calls are among its primary's. */
+  public void blendPartitionLoad(int partition, long workMicros, double weight) {
+    holdings.setLoad(partition, blend(holdings.load(partition), workMicros, weight));
   }
 
   private static double blend(double known, long measured, double weight) {
@@ -182,22 +143,23 @@ public final class Placement {
   /**
    * Decides which nodes are to be relieved of load.
    *
+   * @param isBusy whether a node has little time to spare
    * @param hasLasted asked of each node that is hot now
-   * @param onCool told of each node that is far from it
+   * @param onCool told of each node that is not
    */
-  public void markHot(IntPredicate hasLasted, IntConsumer onCool) {
-    Heat heat = Heat.of(holdings);
+  public void markHot(IntPredicate isBusy, IntPredicate hasLasted, IntConsumer onCool) {
+    double hotLoad = loadMoves.hotLoad();
     for (Holder node : holdings.nodes()) {
-      if (node.load > heat.hot()) {
+      if (node.load > hotLoad && isBusy.test(node.id)) {
         node.hot = hasLasted.test(node.id);
-      } else if (node.load <= heat.warm()) {
+      } else {
         node.hot = false;
         onCool.accept(node.id);
       }
     }
   }
 
-  /** The candidate that should lead: one that is up and leads least. NONE if there is none. */
+  /** The candidate that should lead: one that is up and has most room. NONE if there is none. */
   public int choosePrimary(int[] candidates) {
     Holder best = null;
     for (int id : candidates) {
@@ -248,7 +210,7 @@ public final class Placement {
    * first. Any of them may be ignored. A call looks at every node once.
    */
   public List<Move> moves(int limit, IntPredicate movable) {
-    return moves(limit, movable, node -> true, true, true);
+    return moves(limit, movable, node -> true, true);
   }
 
   /**
@@ -256,10 +218,8 @@ public final class Placement {
    *
    * @param calm the nodes that may be given a replica which could as well stay where it is
    * @param evenOut whether replicas may be copied just to even out their numbers
-   * @param evenPrimaries whether primaries may be moved for that
    */
-  public List<Move> moves(
-      int limit, IntPredicate movable, IntPredicate calm, boolean evenOut, boolean evenPrimaries) {
+  public List<Move> moves(int limit, IntPredicate movable, IntPredicate calm, boolean evenOut) {
     for (Move move : proposed) {
       if (!started.contains(move.partition())) {
         leavers.remove(move.partition());
@@ -271,24 +231,26 @@ public final class Placement {
             limit,
             partition -> !started.contains(partition) && movable.test(partition),
             calm);
-    Heat heat = Heat.of(holdings);
-    PrimaryMoves primaries = new PrimaryMoves(holdings, plan, heat);
-    ReplicaMoves replicas = new ReplicaMoves(holdings, choice, plan, heat);
-    primaries.drain();
+    ReplicaMoves replicas = new ReplicaMoves(holdings, choice, plan, loadMoves.heavyLoad());
     replicas.drain();
     new SpaceMoves(holdings, choice, plan).relieve();
-    loadMoves.relieve(plan, heat);
-    if (evenPrimaries) {
-      primaries.balance();
-    }
+    loadMoves.relieve(plan);
     replicas.spread();
     if (evenOut) {
       replicas.balance();
     }
     proposed = plan.finish();
-    proposed.stream()
-        .filter(Move::copy)
-        .forEach(move -> leavers.put(move.partition(), move.from()));
+    proposed.forEach(move -> leavers.put(move.partition(), move.from()));
     return proposed;
+  }
+
+  /** For a layout. In a move between two holders, they change places. */
+  List<Move> corrections() {
+    Plan plan = new Plan(holdings, Integer.MAX_VALUE, any -> true, any -> true);
+    new FirstPrimaries(holdings, plan).balance();
+    ReplicaMoves replicas = new ReplicaMoves(holdings, choice, plan, 0);
+    replicas.spread();
+    replicas.balance();
+    return plan.finish();
   }
 }

@@ -47,7 +47,7 @@ final class Plan {
 
   /** Whether a node may be given a replica that could as well stay where it is. */
   boolean takes(Holder node) {
-    return !node.hasItsRation() && calm.test(node.id);
+    return calm.test(node.id);
   }
 
   /**
@@ -80,7 +80,7 @@ final class Plan {
 
   void copy(int partition, Holder from, Holder to) {
     List<Integer> ids = holdings.copyset(partition).ids;
-    moves.put(partition, new Move(partition, from.id, to.id, true));
+    moves.put(partition, new Move(partition, from.id, to.id));
     undo.add(() -> holdings.setHolders(partition, ids));
     holdings.setHolders(
         partition, ids.stream().map(id -> id == from.id ? to.id : id).sorted().toList());
@@ -88,7 +88,7 @@ final class Plan {
 
   void handOver(int partition, Holder to) {
     int from = holdings.primary(partition);
-    moves.put(partition, new Move(partition, from, to.id, false));
+    moves.put(partition, new Move(partition, from, to.id));
     undo.add(() -> holdings.setPrimary(partition, from));
     holdings.setPrimary(partition, to.id);
   }

@@ -23,13 +23,15 @@ final class ReplicaMoves {
   private final Holdings holdings;
   private final HolderChoice choice;
   private final Plan plan;
-  private final Heat heat;
 
-  ReplicaMoves(Holdings holdings, HolderChoice choice, Plan plan, Heat heat) {
+  /** A partition with more load is not moved for the sake of counts. */
+  private final double heavyLoad;
+
+  ReplicaMoves(Holdings holdings, HolderChoice choice, Plan plan, double heavyLoad) {
     this.holdings = holdings;
     this.choice = choice;
     this.plan = plan;
-    this.heat = heat;
+    this.heavyLoad = heavyLoad;
   }
 
   void drain() {
@@ -131,7 +133,7 @@ final class ReplicaMoves {
             copyset.without(leaver),
             mostCrowding,
             holdings.disks.usualBytes(),
-            node -> !copyset.holders.contains(node) && !(leaver.isUp() && node.hasItsRation()));
+            node -> !copyset.holders.contains(node));
     return to != null && plan.copy(copyset, leaver, to, Double.MAX_VALUE, Disks.FULL);
   }
 
@@ -233,9 +235,8 @@ final class ReplicaMoves {
   private boolean tryCopy(Copyset source, Holder from, Holder to) {
     List<Holder> staying = source.without(from);
     return from.replicas - to.replicas >= 2
-        && !to.hasItsRation()
         && to.crowding(staying) <= from.mostCrowdingInItsPlace(staying)
         && plan.isHealthy(source)
-        && plan.copy(source, from, to, heat.heavy(), Disks.ROOMY);
+        && plan.copy(source, from, to, heavyLoad, Disks.ROOMY);
   }
 }

@@ -168,13 +168,12 @@ public final class OperatorDesk {
         : RestartTurns.Recovery.UNEVEN;
   }
 
-  /** One that is busy, or has not just come back, leads few because it is slow. */
+  /** One that has not just come back leads few because it is slow. */
   private boolean awaitsPrimaries(NodeView node) {
     return node.entry().primaries()
             < node.entry().partitionCount() / state.plan().replicas() * 3 / 4
         && agenda.now() - node.changedNanos() < RestartTurns.LONGEST_UNEVEN_NANOS
-        && !fleet.overloadedMachines().isDoubted(node)
-        && node.usualPercent() <= fleet.overloadedMachines().fullPercent();
+        && state.level() >= Levels.THIRD;
   }
 
   private boolean isWhole() {

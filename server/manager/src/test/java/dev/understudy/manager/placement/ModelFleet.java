@@ -24,7 +24,6 @@ final class ModelFleet {
   final int[][] members;
   final Placement placement;
   int copies;
-  int handovers;
 
   ModelFleet(List<Site> sites, int partitions, int replicas, int copysets) {
     placement = new Placement(partitions, replicas, copysets);
@@ -101,10 +100,9 @@ final class ModelFleet {
       }
       for (Move move : moves) {
         int[] old = members[move.partition()];
-        set(move.partition(), move.copy() ? plus(old, move.to()) : ledBy(move.to(), old));
-        handovers += move.copy() ? 0 : 1;
+        set(move.partition(), plus(old, move.to()));
       }
-      underWay = moves.stream().filter(Move::copy).toList();
+      underWay = moves;
     }
     throw new AssertionError("the moves never end");
   }

@@ -31,6 +31,7 @@ class PlacementTest {
   @Test
   void everyShapeOfFleetKeepsReplicasApartAndNeedsNoMove() {
     Random random = new Random(1);
+    long checksum = 0;
     for (int round = 0; round < 3000; round++) {
       int machines = 1 + random.nextInt(round % 10 == 0 ? 130 : 14);
       int racks = 1 + random.nextInt(Math.min(machines, 9));
@@ -42,7 +43,9 @@ class PlacementTest {
       assertEquals(Math.min(replicas, machines), fleet.leastMachines(), shape);
       assertEquals(Math.min(replicas, racks), fleet.leastRacks(), shape);
       assertEquals(List.of(), fleet.placement.moves(10, partition -> true), shape);
+      checksum = checksum * 1_000_003 + Arrays.deepHashCode(fleet.members);
     }
+    assertEquals(6694845391738721521L, checksum, "these are not the layouts of release 0.6");
   }
 
   @Test
@@ -104,7 +107,6 @@ class PlacementTest {
       fleet.settle();
       assertTrue(fleet.copies <= 945, fleet.copies + " copies");
       assertWithin(0.10, fleet.replicas());
-      assertWithin(0.10, fleet.primaries());
       assertEquals(3, fleet.leastRacks());
     }
   }
@@ -142,18 +144,28 @@ class PlacementTest {
   }
 
   @Test
-  void twoHotPartitionsStopSharingAPrimary() {
+  void successorsShareAFailedNodesPrimariesByWhatEachHasCarried() {
+    ModelFleet fleet = fleet(3, 3, 90);
+    for (int each = 0; each < 90; each++) {
+      int primary = each < 3 ? 0 : 1 + each % 2;
+      fleet.set(each, new int[] {primary, (primary + 1) % 3, (primary + 2) % 3});
+    }
+    fleet.placement.noteWhatEachCarries();
+    fleet.fail(node -> node == 2);
+    assertTrue(fleet.primaries().getMin() <= 10, fleet.primaries().toString());
+  }
+
+  @Test
+  void aHotPartitionIsCopiedOnlyIfNoMemberHasRoomForIt() {
     ModelFleet fleet = fleet(6, 3, 60);
-    int[] hot =
-        IntStream.range(0, 60)
-            .filter(partition -> fleet.members[partition][0] == 0)
-            .limit(2)
-            .toArray();
-    Arrays.stream(hot).forEach(partition -> fleet.placement.blendPartitionLoad(partition, 5000, 1));
-    fleet.placement.blendNodeLoad(0, 10_000, 1);
-    fleet.placement.markHot(node -> true, node -> {});
-    fleet.settle();
-    assertNotEquals(fleet.members[hot[0]][0], fleet.members[hot[1]][0]);
-    assertEquals(0, fleet.copies);
+    int[] members = fleet.members[0];
+    fleet.placement.blendPartitionLoad(0, 400_000, 1);
+    fleet.placement.blendNodeLoad(members[0], 800_000, 1);
+    fleet.placement.markHot(node -> true, node -> true, node -> {});
+    assertEquals(List.of(), fleet.placement.moves(10, partition -> true));
+
+    fleet.placement.blendNodeLoad(members[1], 400_000, 1);
+    fleet.placement.blendNodeLoad(members[2], 400_000, 1);
+    assertEquals(0, fleet.placement.moves(10, partition -> true).get(0).partition());
   }
 }

@@ -63,13 +63,11 @@ final class PlacementTradeOff {
     IntStream.range(from, to).forEach(node -> fleet.add(node, node % racks));
     fleet.settle();
     System.out.printf(
-        "%d to %d nodes: %.1f%% copied, %d handovers, replicas %s, primaries %s, peers %s%n",
+        "%d to %d nodes: %.1f%% copied, replicas %s, peers %s%n",
         from,
         to,
         fleet.copies * 100.0 / (3 * partitions),
-        fleet.handovers,
         text(fleet.replicas()),
-        text(fleet.primaries()),
         text(fleet.peers()));
   }
 

@@ -115,7 +115,7 @@ class StreamLayoutTest {
 
     state.placement().setNode(NODES, Rack.of(NODES), Placement.Use.UP);
     List<Move> moves = state.placement().moves(100, any -> true);
-    assertTrue(moves.stream().anyMatch(move -> move.copy() && move.to() == NODES));
+    assertTrue(moves.stream().anyMatch(move -> move.to() == NODES));
     assertTrue(moves.stream().allMatch(move -> state.hasConfig(move.partition())));
   }
 

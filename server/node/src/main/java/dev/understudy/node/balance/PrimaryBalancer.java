@@ -2,179 +2,142 @@ package dev.understudy.node.balance;
 
 import dev.understudy.node.link.Link;
 import dev.understudy.node.link.NodeParts;
-import dev.understudy.node.link.PeerMessage.Fitness;
 import dev.understudy.node.link.PeerMessage.Load;
-import dev.understudy.node.replica.protocol.Follower;
-import dev.understudy.node.replica.protocol.Primary;
-import dev.understudy.node.replica.protocol.Replica;
 import dev.understudy.node.replica.protocol.ReplicaHost;
-import dev.understudy.protocol.NodeIds;
-import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Levels;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.List;
+import java.util.LinkedHashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the managers to give some of this node's primaries to a peer, once the waiting that calls
- * would have been spared there has added up to the price of a move. So a gross difference acts
- * within a few hundred ms, a slight one after seconds, and none never.
- *
- * <p>It runs only with the setting {@code balance_by_wait}; see {@link
- * dev.understudy.node.NodeOptions}.
+ * Decides when this node gives primaries away, and when it asks for more. It adds up the waiting
+ * that its calls would have been spared at a peer. Once that reaches a price it sheds work, the
+ * faster the more calls gain. While the sum is 0, it may ask for primaries. See
+ * docs/balance-by-wait.md.
  */
 public final class PrimaryBalancer {
   /** So many milliseconds for each call, times the milliseconds for which that has lasted. */
-  private static final double PRICE = 20_000;
+  private static final double PRICE = 12_000;
 
-  /** The share of its requests that is moved at a time. */
-  private static final double STEP_SHARE = 0.07;
+  /** One pause must not reach the price, however long it is. Three in a row do. */
+  private static final double MOST_COUNTED_GAIN_MILLIS = 40;
 
-  /** Its peers may all give to a node that has just returned, before it has shown any room. */
-  private static final int STEPS_TO_EVEN = 2;
+  private static final double MOST_COUNTED_MILLIS = 100;
+
+  /** What each millisecond without a gain takes off the sum. */
+  private static final double FORGIVEN_MILLIS = 3;
+
+  /** Beyond the price, so much more moves all the work that it leads. */
+  private static final double PRICE_OF_ALL = 30_000;
 
   private static final double SMOOTHING_NANOS = 100e6;
-  private static final long RECOUNT_NANOS = 250_000_000L;
 
-  /** By then the managers have acted on a request, or have turned it down. */
-  private static final long ASKED_NANOS = 1_000_000_000L;
+  /** Each step looks at all that the node leads. */
+  private static final long STEP_NANOS = 50_000_000L;
+
+  private static final long NEVER = Long.MAX_VALUE;
 
   private final NodeParts parts;
   private final ReplicaHost host;
-
-  /** By peer, the gain of moves to it that has added up. */
-  private Map<Integer, Double> savings = new HashMap<>();
-
-  private final Map<Integer, Long> askedNanos = new HashMap<>();
+  private final Map<Integer, Receiver> peers = new LinkedHashMap<>();
+  private final Gifts gifts;
+  private final Invitations invitations = new Invitations();
   private long tickedNanos;
-  private long countedNanos;
+  private long steppedNanos;
+  private long gainSinceNanos = NEVER;
   private double queueNanos;
-  private int primaries;
+  private double arrears;
+
+  /** The share of its work that is due to go. It is negative after a step that gave more. */
+  private double dueShare;
 
   public PrimaryBalancer(ReplicaHost host) {
     this.host = host;
     parts = host.parts;
+    gifts = new Gifts(host, peers);
     tickedNanos = parts.env().nanos();
   }
 
   public void onTick() {
     long now = parts.env().nanos();
-    Load own = measure(now);
+    long elapsedNanos = now - tickedNanos;
+    tickedNanos = now;
+    Load own = measure(elapsedNanos);
     if (parts.switchboard().level() < Levels.THIRD) {
       return;
     }
     host.links.announce(own);
-    Map<Integer, Double> next = new HashMap<>();
-    Link best = null;
-    double most = PRICE;
-    for (Link link : host.links.all()) {
-      Load theirs = loadOf(link);
-      if (theirs != null) {
-        double gain = MoveRule.gainMillis(own, theirs, 0, MoveRule.surplus(own, theirs) > 0);
-        double tickMillis = (double) parts.timing().tickNanos() / 1e6;
-        double saving = Math.max(0, savings.getOrDefault(link.peer(), 0.0) + gain * tickMillis);
-        next.put(link.peer(), saving);
-        if (saving >= most) {
-          best = link;
-          most = saving;
-        }
+    followPeers(elapsedNanos, now);
+    double gainMillis = gifts.bestGainMillis(own);
+    gainSinceNanos = gainMillis <= 0 ? NEVER : Math.min(gainSinceNanos, now);
+    count(gainMillis, Math.min(MOST_COUNTED_MILLIS, (double) elapsedNanos / 1e6));
+    if (dueShare > 0 && now - steppedNanos >= STEP_NANOS) {
+      shed(own, now);
+    } else if (arrears == 0) {
+      invitations.onCalm(own.primaries(), peers.values(), now);
+    }
+    for (Receiver peer : peers.values()) {
+      int wanted = peer.link.takeInvitation();
+      if (wanted > 0) {
+        gifts.even(own, peer, wanted, now);
       }
     }
-    savings = next;
-    if (best != null) {
-      moveSome(own, best, now);
-    }
   }
 
-  private Load measure(long now) {
-    long elapsedNanos = now - tickedNanos;
-    tickedNanos = now;
-    long lateNanos = Math.max(0, elapsedNanos - parts.timing().tickNanos());
-    long waitNanos = Math.max(host.links.gauge.runs.latestNanos(), parts.state().queueNanos());
-    double weight = Math.min(1, (double) elapsedNanos / SMOOTHING_NANOS);
-    queueNanos += weight * ((double) Math.max(lateNanos, waitNanos) - queueNanos);
-    if (now - countedNanos >= RECOUNT_NANOS) {
-      countedNanos = now;
-      primaries = led().size();
-      askedNanos.values().removeIf(asked -> now - asked >= ASKED_NANOS);
-    }
-    return new Load((long) (queueNanos / 1000), host.links.strain().busyPercent(), primaries);
-  }
-
-  /** Null unless it takes primaries. A heartbeat that is overdue counts as a queue. */
-  private @Nullable Load loadOf(Link link) {
-    Load told = link.load();
-    if (told == null || !link.isWell() || link.isSaturated()) {
-      return null;
-    }
-    long overdueMicros = (link.lagNanos() - 2 * parts.timing().heartbeatNanos()) / 1000;
+  /** Syncs do not count, since a write waits for every member's, whoever leads. */
+  private Load measure(long elapsedNanos) {
+    long tickNanos = parts.timing().tickNanos();
+    long runNanos = Math.max(host.links.gauge.runs.latestNanos(), parts.state().queueNanos());
+    long latestNanos = Math.max(elapsedNanos - tickNanos, runNanos);
+    double weight = (double) Math.min(elapsedNanos, 2 * tickNanos) / SMOOTHING_NANOS;
+    queueNanos += Math.min(1, weight) * ((double) latestNanos - queueNanos);
     return new Load(
-        told.queueMicros() + Math.max(0, overdueMicros), told.busyPercent(), told.primaries());
+        (long) (queueNanos / 1000),
+        host.links.gauge.busyPercent(),
+        host.primaries(),
+        host.work.microsPerSecond());
   }
 
-  private List<Primary> led() {
-    List<Primary> led = new ArrayList<>();
-    for (Replica replica : host.assignments.replicas()) {
-      if (replica.primary() != null) {
-        led.add(replica.primary());
+  /** The lag that all links share is this node's own. */
+  private void followPeers(long elapsedNanos, long now) {
+    peers.values().removeIf(peer -> !takesPrimaries(peer.link));
+    long leastLagNanos = Long.MAX_VALUE;
+    for (Link link : host.links.all()) {
+      leastLagNanos = Math.min(leastLagNanos, link.isUp() ? link.lagNanos() : Long.MAX_VALUE);
+    }
+    for (Link link : host.links.all()) {
+      Load told = link.load();
+      if (told != null && takesPrimaries(link)) {
+        long overdueNanos = link.lagNanos() - leastLagNanos - 2 * parts.timing().heartbeatNanos();
+        peers
+            .computeIfAbsent(link.peer(), unused -> new Receiver(link, told))
+            .onTick(told, Math.max(0, overdueNanos), elapsedNanos, now);
       }
     }
-    return led;
   }
 
-  private void moveSome(Load own, Link to, long now) {
-    Load theirs = loadOf(to);
-    if (theirs == null) {
+  private static boolean takesPrimaries(Link link) {
+    return link.load() != null && link.isNeeded() && link.isWell() && !link.isSaturated();
+  }
+
+  private void count(double gainMillis, double millis) {
+    if (gainMillis <= 0) {
+      arrears = Math.max(0, arrears - FORGIVEN_MILLIS * millis);
+      dueShare = arrears == 0 ? 0 : Math.min(0, dueShare);
       return;
     }
-    List<Primary> led = led();
-    long requests = led.stream().mapToLong(primary -> primary.recentRequests).sum();
-    int surplus = MoveRule.surplus(own, theirs);
-    int forCounts = surplus <= 0 ? 0 : 1 + surplus / (STEPS_TO_EVEN * savings.size());
-    led.removeIf(primary -> !mayGo(primary, to));
-    led.sort(Comparator.comparingInt(primary -> -primary.recentRequests));
-    List<Integer> chosen = new ArrayList<>();
-    double moved = 0;
-    boolean isBehind = false;
-    for (int next = 0; next < led.size() && moved < STEP_SHARE; next++) {
-      Primary primary = led.get(next);
-      double share = primary.recentRequests / (double) Math.max(1, requests);
-      boolean relieves = share > 0 && MoveRule.gainMillis(own, theirs, moved + share, false) > 0;
-      if (relieves
-          || (chosen.size() < forCounts
-              && share < STEP_SHARE
-              && MoveRule.gainMillis(own, theirs, moved + share, true) > 0)) {
-        isBehind |= relieves;
-        moved += share;
-        chosen.add(primary.replica.partition);
-        askedNanos.put(primary.replica.partition, now);
-      }
+    arrears = Math.min(PRICE, arrears + Math.min(gainMillis, MOST_COUNTED_GAIN_MILLIS) * millis);
+    if (arrears == PRICE) {
+      dueShare = Math.min(1, dueShare + gainMillis * millis / PRICE_OF_ALL);
     }
-    if (chosen.isEmpty()) {
-      savings.put(to.peer(), 0.0);
-      return;
-    }
-    parts.env().reached("a primary asks for a handover to a quicker peer");
-    savings.replaceAll((peer, saving) -> peer == to.peer() ? 0 : saving / 2);
-    primaries -= chosen.size();
-    long waitMillis = isBehind ? Math.max(1, own.queueMicros() / 1000) : 0;
-    parts.managers().passOn(new ReportMessage.HandOver(to.peer(), chosen, waitMillis));
   }
 
-  private boolean mayGo(Primary primary, Link to) {
-    if (!primary.canCommit()
-        || primary.replica.config().successor() != NodeIds.NONE
-        || askedNanos.containsKey(primary.replica.partition)) {
-      return false;
+  private void shed(Load own, long now) {
+    steppedNanos = now;
+    double allMicros = (double) Math.max(1, Math.max(own.workMicros(), gifts.usualWorkMicros()));
+    long givenMicros = gifts.shed(own, (long) (dueShare * allMicros), gainSinceNanos, now);
+    dueShare = Math.min(0, dueShare - (double) givenMicros / allMicros);
+    if (givenMicros > 0) {
+      invitations.onShed(now);
     }
-    for (Follower follower : primary.followers) {
-      if (follower.link == to) {
-        return follower.role == Follower.Role.MEMBER && follower.fitness() == Fitness.WHOLE;
-      }
-    }
-    return false;
   }
 }

@@ -1,4 +1,4 @@
-/** Moves a node's primaries to the backups at which their calls would wait less. */
+/** Decides who leads what: primaries go where their calls would wait less, and come back. */
 @NullMarked
 package dev.understudy.node.balance;
 

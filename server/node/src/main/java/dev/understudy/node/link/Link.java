@@ -87,6 +87,13 @@ public final class Link implements Channel.Handler<PeerMessage> {
     return news.load;
   }
 
+  /** How many primaries the peer has asked for since the last call. */
+  public int takeInvitation() {
+    int wanted = news.wantedPrimaries;
+    news.wantedPrimaries = 0;
+    return wanted;
+  }
+
   /** The longest window of request ids that the peer has room for. */
   public int idLimitMillis() {
     Heartbeat last = leases.lastReceived();
@@ -257,6 +264,8 @@ public final class Link implements Channel.Handler<PeerMessage> {
       onHeartbeat(beat);
     } else if (message instanceof PeerMessage.Load load) {
       news.load = load;
+    } else if (message instanceof PeerMessage.Invitation invitation) {
+      news.wantedPrimaries = invitation.primaries();
     } else if (message instanceof PeerMessage.Seal seal) {
       fate.onSeal(remote, seal.value());
     } else if (message instanceof PeerMessage.OfManagers errand) {
@@ -315,7 +324,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
   }
 
   /** Whether some partition needs it. */
-  boolean isNeeded() {
+  public boolean isNeeded() {
     return users > 0;
   }
 

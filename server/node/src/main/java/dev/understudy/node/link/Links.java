@@ -7,7 +7,6 @@ import dev.understudy.node.session.Managers;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.report.ReportMessage;
-import dev.understudy.protocol.report.Strain;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
@@ -126,10 +125,6 @@ public final class Links {
   /** Whether this node's disk has stopped, to judge by its peers' disks. */
   public boolean isDiskHung() {
     return disk.isStopped();
-  }
-
-  public Strain strain() {
-    return gauge.strain();
   }
 
   /** The longest window of request ids that this node has room for. */

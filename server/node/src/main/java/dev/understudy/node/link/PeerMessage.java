@@ -104,10 +104,15 @@ public sealed interface PeerMessage {
    * Goes with each heartbeat of a node that takes primaries from its peers. It needs the third
    * feature level.
    *
-   * @param queueMicros how long a call has lately waited there before it had run
+   * @param queueMicros how long a call has lately waited there, for the loop or the worker
    * @param busyPercent of its busiest thread
+   * @param workMicros what the calls that it leads take in a second
    */
-  record Load(long queueMicros, int busyPercent, int primaries) implements PeerMessage {}
+  record Load(long queueMicros, int busyPercent, int primaries, long workMicros)
+      implements PeerMessage {}
+
+  /** Asks once for up to so many of the receiver's primaries. It needs the third feature level. */
+  record Invitation(int primaries) implements PeerMessage {}
 
   /** Between a node that reaches no leader and a peer that does. See {@link GoBetween}. */
   sealed interface OfManagers extends PeerMessage {}
@@ -269,6 +274,7 @@ public sealed interface PeerMessage {
           .with(80, Seal.class)
           .with(85, Filler.class)
           .with(86, Load.class)
+          .with(87, Invitation.class)
           .with(90, Lacks.class, RoleCodecs::encodeLacks, RoleCodecs::decodeLacks)
           .with(91, Missed.class, EntryCodecs::encodeMissed, EntryCodecs::decodeMissed);
 

@@ -12,6 +12,7 @@ final class PeerNews {
   private @Nullable ClockReading clock;
 
   PeerMessage.@Nullable Load load;
+  int wantedPrimaries;
 
   /** On the awake clock. */
   private long syncedAt;

@@ -67,7 +67,6 @@ public final class StrainGauge {
   private long behindNanos;
   private long holdingNanos;
   private long heldNanos;
-  private long laterCalls;
 
   StrainGauge(NodeParts parts) {
     env = parts.env();
@@ -78,23 +77,24 @@ public final class StrainGauge {
     sampledNanos = env.nanos();
   }
 
-  Strain strain() {
-    double busiest = Arrays.stream(busyShares).max().orElse(0);
+  /** Adds what the calls that the node leads take in a second. */
+  public Strain strain(long workMicros) {
     return new Strain(
-        (int) Math.round(100 * busiest),
+        busyPercent(),
         behindNanos / 1_000_000,
         holdingNanos / 1_000_000,
         heldNanos / 1_000_000,
-        laterCalls);
+        workMicros);
+  }
+
+  /** Of its busiest thread. */
+  public int busyPercent() {
+    return (int) Math.round(100 * Arrays.stream(busyShares).max().orElse(0));
   }
 
   /** Notes how long clients' calls now wait to be read or run. */
   public void onCallWait(long nanos) {
     callWaitNanos = nanos;
-  }
-
-  public void onLaterCall() {
-    laterCalls++;
   }
 
   /** What peers compare themselves with. */

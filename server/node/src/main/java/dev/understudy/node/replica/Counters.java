@@ -2,7 +2,6 @@ package dev.understudy.node.replica;
 
 import dev.understudy.node.NodeStats;
 import dev.understudy.node.replica.protocol.Primary;
-import dev.understudy.node.replica.protocol.Replica;
 import dev.understudy.node.session.Managers;
 import dev.understudy.protocol.PartitionLoad;
 import java.util.ArrayList;
@@ -27,6 +26,7 @@ public final class Counters {
 
   public void onRequest(Primary primary) {
 
+    node.host.work.onCall(primary);
     if (primary.recentRequests++ == 0) {
       recentlyCalled.add(primary);
     }
@@ -47,14 +47,16 @@ public final class Counters {
                 primary ->
                     new PartitionLoad(
                         primary.replica.partition,
-                        primary.recentRequests * 1_000_000_000L / periodNanos))
+                        primary.recentRequests * 1_000_000_000L / periodNanos,
+                        List.of(),
+                        workOf(primary)))
             .toList();
     node.host.ledLoads.count(recentlyCalled, periodNanos);
     recentlyCalled.forEach(primary -> primary.recentRequests = 0);
     recentlyCalled.clear();
     return new Managers.Vitals(
         node.host.links.isDiskHung(),
-        node.host.links.strain(),
+        node.gauge().strain(node.host.work.microsPerSecond()),
         node.host.waiting.notServing(),
         writes + reads,
         busiest,
@@ -67,7 +69,7 @@ public final class Counters {
     List<Primary> busiest = new ArrayList<>();
     for (Primary primary : recentlyCalled) {
       int place = busiest.size();
-      while (place > 0 && busiest.get(place - 1).recentRequests < primary.recentRequests) {
+      while (place > 0 && workOf(busiest.get(place - 1)) < workOf(primary)) {
         place--;
       }
       if (place < BUSIEST_REPORTED && primary.isServing()) {
@@ -76,6 +78,10 @@ public final class Counters {
       }
     }
     return busiest;
+  }
+
+  private long workOf(Primary primary) {
+    return node.host.work.microsPerSecond(primary);
   }
 
   /** False while its disk has stopped, it hears no peer, or it serves none of what it leads. */
@@ -87,10 +93,7 @@ public final class Counters {
   }
 
   public NodeStats stats() {
-    int primaries = 0;
-    for (Replica replica : node.host.assignments.replicas()) {
-      primaries += replica.primary() == null ? 0 : 1;
-    }
+    int primaries = node.host.primaries();
     return new NodeStats(
         node.host.assignments.replicas().size(),
         primaries,

@@ -319,6 +319,13 @@ public final class Replicas {
     with(partition, Replica::onReady);
   }
 
+  public void onLongCall(int partition, long nanos) {
+    Primary primary = host.primaryOf(host.numberOf(partition));
+    if (primary != null) {
+      host.work.add(primary, nanos);
+    }
+  }
+
   public void onDamaged(int partition) {
     with(partition, Replica::onDamaged);
   }

@@ -179,7 +179,6 @@ final class ScenarioKeys {
           Map.entry("copy_delay", TIME),
           Map.entry("turn_gap", TIME),
           Map.entry("pacing", FLAG),
-          Map.entry("balance_by_wait", FLAG),
           Map.entry("outbox_backlog", size(1, 1L << 40)),
           Map.entry("call_time", time(100 * MILLISECOND)),
           Map.entry("call_memory", size(32 << 20, 1L << 40)),

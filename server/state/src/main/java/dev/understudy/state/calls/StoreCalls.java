@@ -40,7 +40,7 @@ public final class StoreCalls {
   /** The number of its page in the {@link StagedRuns}, or 0. */
   int stagedPage;
 
-  private final int partition;
+  final int partition;
   private final Slots<CallToRead>.Queue held;
   private @Nullable Runner runner;
 

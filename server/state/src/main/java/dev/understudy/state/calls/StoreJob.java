@@ -14,6 +14,10 @@ public abstract class StoreJob implements WorkQueue.Task {
   private static final byte[] NOTHING = {};
   private static final int LINE_BYTES = 64;
   private static final int WARMED_BYTES = 4096;
+  private static final long LONG_CALL_NANOS = 25_000;
+
+  /** A longer one has probably met a pause of the whole process. */
+  private static final long MOST_COUNTED_NANOS = 50_000_000;
 
   /** How many of its likely reads another call's fetch has made. */
   public byte guessedReads;
@@ -23,6 +27,8 @@ public abstract class StoreJob implements WorkQueue.Task {
   private final Track track;
   private @Nullable String damage;
   private DiskStore.@Nullable Failure failedRead;
+  private long begunNanos;
+  private int longNanos;
 
   /** Hears what jobs will need. */
   public interface Foresight {
@@ -98,6 +104,9 @@ public abstract class StoreJob implements WorkQueue.Task {
 
   @Override
   public final @Nullable Invocation run() {
+    if (isCall()) {
+      begunNanos = calls.shared.host.env().workerNanos();
+    }
     try {
       return calls.isClosed() || calls.backing.damage() != null ? null : begin(calls.machine());
     } catch (DiskStore.Failure failure) {
@@ -127,6 +136,10 @@ public abstract class StoreJob implements WorkQueue.Task {
       onFailure(failure);
     }
     noteHealth();
+    long tookNanos = calls.shared.host.env().workerNanos() - begunNanos;
+    if (isCall() && tookNanos >= LONG_CALL_NANOS) {
+      longNanos = (int) Math.min(MOST_COUNTED_NANOS, longNanos + tookNanos);
+    }
   }
 
   /** A call keeps nothing until it has ended, and nothing at all is done without the machine. */
@@ -153,6 +166,9 @@ public abstract class StoreJob implements WorkQueue.Task {
       calls.backing.onDamaged(damage);
     } else if (failedRead != null) {
       calls.backing.onFailedRead(failedRead);
+    }
+    if (longNanos > 0) {
+      calls.shared.host.events().onLongCall(calls.partition, longNanos);
     }
     report();
   }

@@ -34,6 +34,9 @@ public record Host(
     /** A state could not be stored, perhaps for lack of room. */
     default void onNotStored() {}
 
+    /** A call has taken the worker so long, which is more than the usual. */
+    default void onLongCall(int partition, long nanos) {}
+
     /** A state that has ended counts as open. */
     default void onMode(int partition, Mode mode) {}
 

@@ -17,6 +17,9 @@ final class OverloadDraw {
 
   private OverloadDraw() {}
 
+  /** With so many, every node leads about as much. */
+  private static final int EVEN_PARTITIONS = 60;
+
   static boolean isFor(long seed) {
     return seed % 100 >= 95;
   }
@@ -72,7 +75,18 @@ final class OverloadDraw {
                       .plusSeconds(LATER_CALLS_SECONDS));
     }
     drawn = drawn.withLimit("settled_s", faulty ? 10 : 1);
-    return faulty ? drawn : drawn.withLimit("reconfigurations", 0);
+    if (faulty) {
+      return drawn;
+    }
+    // No member is ever given up, but primaries may leave a node that has more than its share.
+    drawn = drawn.withLimit("under_replicated_s", 0);
+    return isEven(drawn) ? drawn.withLimit("reconfigurations", 0) : drawn;
+  }
+
+  private static boolean isEven(Scenario drawn) {
+    return drawn.bursts().get(0).users() == drawn.workload().users()
+        && drawn.fleet().partitions() >= EVEN_PARTITIONS
+        && drawn.settings().count("streams", 0) == 0;
   }
 
   /** One that ends soon. */

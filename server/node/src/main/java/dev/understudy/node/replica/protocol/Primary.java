@@ -8,6 +8,7 @@ import dev.understudy.node.link.PeerMessage;
 import dev.understudy.node.replica.health.CommitWait;
 import dev.understudy.node.replica.health.StoppedPrimaryHandover;
 import dev.understudy.node.replica.health.StoppedReplicas;
+import dev.understudy.node.replica.health.WorkMeter;
 import dev.understudy.node.replica.membership.FailoverBacklog;
 import dev.understudy.node.replica.membership.Proposer;
 import dev.understudy.protocol.Activity;
@@ -49,6 +50,7 @@ public final class Primary implements ReplicaRole {
   public final StoppedPrimaryHandover stoppedPrimaryHandover;
   public final LeaseGrace grace;
   public final ReadRight readRight;
+  public final WorkMeter.Sum work = new WorkMeter.Sum();
   private final Proposer proposer;
   private final NodeParts parts;
   private final long previousTerm;
@@ -104,6 +106,7 @@ public final class Primary implements ReplicaRole {
     this.replica = replica;
     this.parts = replica.node.parts;
     this.term = replica.config().term();
+    replica.node.primaries++;
     followers = new Followers(this);
     partitions = replica.node.owner.lead(this);
     commitWait = new CommitWait(this);
@@ -124,7 +127,7 @@ public final class Primary implements ReplicaRole {
   }
 
   void listParts(List<Object> found) {
-    Collections.addAll(found, commitWait, stoppedPrimaryHandover, grace, readRight, proposer);
+    Collections.addAll(found, commitWait, stoppedPrimaryHandover, grace, readRight, proposer, work);
     partitions.listParts(found);
   }
 
@@ -515,6 +518,8 @@ public final class Primary implements ReplicaRole {
   void resign() {
     commitWait.onResigning();
     phase = Phase.RESIGNED;
+    replica.node.primaries--;
+    replica.node.work.onResigned(this);
     // The successor hears first, so that it is ready for the clients that are sent to it.
     replica.onResigned(grace.isOver() ? term : 0);
     followers.forEach(Follower::detach);

@@ -11,6 +11,7 @@ import dev.understudy.node.replica.divergence.GivenUpGate;
 import dev.understudy.node.replica.divergence.HeldHistories;
 import dev.understudy.node.replica.health.DiskTroubles;
 import dev.understudy.node.replica.health.StoppedReplicas;
+import dev.understudy.node.replica.health.WorkMeter;
 import dev.understudy.node.replica.health.WriteDelay;
 import dev.understudy.node.replica.membership.Assignments;
 import dev.understudy.node.replica.membership.EndedLogs;
@@ -45,6 +46,7 @@ public final class ReplicaHost {
   public final ReadAhead readAhead = new ReadAhead(this);
   public final Appends appends;
   public final WriteDelay writeDelay;
+  public final WorkMeter work;
   final CatchUps catchUps;
   final ReadBacks readBacks;
   public final HeldHistories heldHistories;
@@ -56,6 +58,7 @@ public final class ReplicaHost {
 
   public IntConsumer onSuspected = peer -> {};
   boolean saturated;
+  int primaries;
 
   /** Set by a log keeper that takes no entry at all. It still answers takeovers. */
   public boolean isOverItsBound;
@@ -109,6 +112,7 @@ public final class ReplicaHost {
     heldHistories = new HeldHistories(parts);
     givenUp = new GivenUpGate(this);
     writeDelay = new WriteDelay(parts.clock());
+    work = new WorkMeter(parts.clock());
     catchUps = owner.catchUps(writeDelay);
     appends = new Appends(this);
     links = new Links(parts, new PeerRouter(this));
@@ -185,5 +189,10 @@ public final class ReplicaHost {
 
   public void alarm(int partition, String what) {
     parts.env().log(Environment.Level.ALARM, "partition " + partition + " " + what);
+  }
+
+  /** How many of its replicas it leads. */
+  public int primaries() {
+    return primaries;
   }
 }

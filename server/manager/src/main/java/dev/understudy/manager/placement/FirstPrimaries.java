@@ -1,6 +1,5 @@
 package dev.understudy.manager.placement;
 
-import dev.understudy.manager.placement.Placement.Use;
 import dev.understudy.protocol.NodeIds;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -8,75 +7,54 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 
-/** Plans handovers: off draining nodes, and towards even counts. */
-final class PrimaryMoves {
-  /**
-   * One plan gives a node one primary, and one more for this many that it leads. A node that leads
-   * few has just started, and its cold code would keep the writers of a large batch waiting.
-   */
+/**
+ * Evens out the primaries of a {@link Layout} that needs corrections. Its choices are part of the
+ * managers' stored format.
+ */
+final class FirstPrimaries {
+  /** One plan gives a node one primary, and one more for this many that it leads. */
   private static final int LED_FOR_EACH_NEW = 16;
 
-  /** A copyset may have thousands of partitions, and a failover may be waiting for the loop. */
+  /** A copyset may have thousands of partitions. */
   private static final int ENOUGH_ALIKE = 64;
 
   private final Map<Integer, Integer> taken = new HashMap<>();
   private final Holdings holdings;
   private final Plan plan;
   private final Band band;
-  private final Heat heat;
 
-  /** How good a handover would be. Only a positive score is worth making. */
-  @FunctionalInterface
-  private interface Score {
-    double of(Holder from, Holder to, double load);
-  }
-
-  PrimaryMoves(Holdings holdings, Plan plan, Heat heat) {
+  FirstPrimaries(Holdings holdings, Plan plan) {
     this.holdings = holdings;
     this.plan = plan;
     List<Holder> up = holdings.nodes().stream().filter(Holder::isUp).toList();
     band = Band.around(up.stream().mapToInt(node -> node.primaries).average().orElse(0));
-    this.heat = heat;
-  }
-
-  void drain() {
-    repeat(
-        node -> node.use == Use.DRAINING && node.primaries > 0,
-        true,
-        (from, to, load) -> 1.0 / (1 + to.primaries));
   }
 
   void balance() {
-    repeat(
-        node -> node.isUp() && node.takesPrimaries() && node.primaries < band.low(),
-        false,
-        this::evensCounts);
-    repeat(node -> node.isUp() && node.primaries > band.high(), true, this::evensCounts);
+    repeat(node -> node.isUp() && node.primaries < band.low(), false);
+    repeat(node -> node.isUp() && node.primaries > band.high(), true);
   }
 
-  /** Never makes a node hot, or the two kinds of balance would undo each other. */
-  private double evensCounts(Holder from, Holder to, double load) {
-    double after = to.load + load;
-    boolean heats = after > heat.warm() && load >= LoadMoves.HANDOVER_SHARE * after / 2;
-    boolean full =
-        !to.takesPrimaries() || taken.getOrDefault(to.id, 0) > to.primaries / LED_FOR_EACH_NEW;
-    return heats || full ? 0 : (from.primaries - to.primaries - 1) * (1 + 1.0 / (2.0 + load));
+  /** Only a handover with a positive score is worth making. */
+  private int score(Holder from, Holder to) {
+    boolean full = taken.getOrDefault(to.id, 0) > to.primaries / LED_FOR_EACH_NEW;
+    return full ? 0 : from.primaries - to.primaries - 1;
   }
 
   /** Gives each node in need one handover in turn, until none helps. */
-  private void repeat(Predicate<Holder> inNeed, boolean giving, Score score) {
+  private void repeat(Predicate<Holder> inNeed, boolean giving) {
     ArrayDeque<Holder> waiting =
         new ArrayDeque<>(holdings.nodes().stream().filter(inNeed).toList());
     while (plan.isOpen() && !waiting.isEmpty()) {
       Holder node = waiting.remove();
-      if (inNeed.test(node) && handOverBest(node, giving, score)) {
+      if (inNeed.test(node) && handOverBest(node, giving)) {
         waiting.add(node);
       }
     }
   }
 
-  private boolean handOverBest(Holder node, boolean giving, Score score) {
-    double bestScore = 0;
+  private boolean handOverBest(Holder node, boolean giving) {
+    int bestScore = 0;
     int bestPartition = Holdings.END;
     Holder bestTo = null;
     for (Copyset copyset : node.copysets) {
@@ -93,8 +71,7 @@ final class PrimaryMoves {
         }
         Holder from = holdings.node(primary);
         for (Holder to : giving ? copyset.holders : List.of(node)) {
-          double value =
-              to.isUp() && to.id != primary ? score.of(from, to, holdings.load(partition)) : 0;
+          int value = to.isUp() && to.id != primary ? score(from, to) : 0;
           if (value > bestScore && plan.mayMove(partition)) {
             bestScore = value;
             bestPartition = partition;

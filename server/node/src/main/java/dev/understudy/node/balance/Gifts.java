@@ -1,0 +1,191 @@
+package dev.understudy.node.balance;
+
+import dev.understudy.node.link.PeerMessage.Fitness;
+import dev.understudy.node.link.PeerMessage.Load;
+import dev.understudy.node.replica.protocol.Follower;
+import dev.understudy.node.replica.protocol.Primary;
+import dev.understudy.node.replica.protocol.Replica;
+import dev.understudy.node.replica.protocol.ReplicaHost;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.report.ReportMessage;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses which primaries go to which peers, and asks the managers for those handovers. */
+final class Gifts {
+  /** By then the managers have acted on a request, or have turned it down. */
+  private static final long ASKED_NANOS = 1_000_000_000L;
+
+  /** A peer whose code may be cold is first given so small a part of what this node leads. */
+  private static final int FIRST_STEP_DIVISOR = 16;
+
+  /** Later steps add this part of what the peer leads already. */
+  private static final int GROWTH_DIVISOR = 4;
+
+  /** No node feels so little work, however cold it is. */
+  private static final long SLIGHT_WORK_MICROS = 2_000;
+
+  /** Each handover costs every member a configuration, whatever the partition's work. */
+  private static final int MOST_AT_ONCE = 256;
+
+  /** Less lateness is no reason to keep a partition. */
+  private static final long SLIGHTLY_LATE_MICROS = 20_000;
+
+  private final ReplicaHost host;
+  private final Map<Integer, Receiver> peers;
+  private final Map<Integer, Long> askedNanos = new HashMap<>();
+
+  Gifts(ReplicaHost host, Map<Integer, Receiver> peers) {
+    this.host = host;
+    this.peers = peers;
+  }
+
+  /** What calls would gain at the best peer. */
+  double bestGainMillis(Load own) {
+    long usual = usualWorkMicros();
+    double best = Double.NEGATIVE_INFINITY;
+    for (Receiver peer : peers.values()) {
+      best = Math.max(best, peer.ruleFrom(own, usual).gainMillis(0));
+    }
+    return best;
+  }
+
+  /**
+   * Gives away about that much work, the costliest first. Returns how much it was.
+   *
+   * @param troubledNanos a peer must have answered since then. When all are swamped at once, each
+   *     reads the others' figures late, and takes itself for the only one.
+   */
+  long shed(Load own, long wantedMicros, long troubledNanos, long now) {
+    List<Primary> movable = movable(own, now);
+    movable.removeIf(primary -> workOf(primary) == 0);
+    movable.sort(Comparator.comparingLong(primary -> -workOf(primary)));
+    long usual = usualWorkMicros();
+    Map<Receiver, List<Integer>> chosen = new LinkedHashMap<>();
+    long givenMicros = 0;
+    int count = 0;
+    for (Primary primary : movable) {
+      Receiver to = bestFor(primary, own, usual, troubledNanos);
+      if (to != null) {
+        give(primary, to, chosen.computeIfAbsent(to, unused -> new ArrayList<>()), now);
+        givenMicros += workOf(primary);
+        if (givenMicros >= wantedMicros || ++count == MOST_AT_ONCE) {
+          break;
+        }
+      }
+    }
+    chosen.forEach((to, partitions) -> ask(to, partitions, Math.max(1, own.queueMicros() / 1000)));
+    return givenMicros;
+  }
+
+  private @Nullable Receiver bestFor(
+      Primary primary, Load own, long usualWorkMicros, long troubledNanos) {
+    Receiver best = null;
+    double most = 0;
+    for (Follower follower : primary.followers) {
+      Receiver peer = peers.get(follower.link.peer());
+      if (peer != null
+          && peer.link.answeredSince(troubledNanos)
+          && couldLead(peer, primary)
+          && peer.givenPrimaries()
+              <= own.primaries() / FIRST_STEP_DIVISOR + peer.told().primaries() / 2) {
+        double gain = peer.ruleFrom(own, usualWorkMicros).gainMillis(workOf(primary));
+        best = gain > most ? peer : best;
+        most = Math.max(most, gain);
+      }
+    }
+    return best;
+  }
+
+  /** Gives a peer that has asked for that many primaries a step towards them. */
+  void even(Load own, Receiver to, int wanted, long now) {
+    int most =
+        Math.min(Math.min(wanted, MOST_AT_ONCE), (own.primaries() - to.told().primaries()) / 2);
+    long leftMicros = Math.max(SLIGHT_WORK_MICROS, own.workMicros() / FIRST_STEP_DIVISOR);
+    leftMicros = Math.max(leftMicros, to.told().workMicros() / GROWTH_DIVISOR);
+    long usual = usualWorkMicros();
+    List<Integer> chosen = new ArrayList<>();
+    for (Primary primary : movable(own, now)) {
+      long work = workOf(primary);
+      if (chosen.size() < most
+          && (work <= leftMicros || chosen.isEmpty())
+          && couldLead(to, primary)
+          && to.ruleFrom(own, usual).mayEven(work)) {
+        give(primary, to, chosen, now);
+        leftMicros -= work;
+      }
+    }
+    if (!chosen.isEmpty()) {
+      ask(to, chosen, 0);
+    }
+  }
+
+  private List<Primary> movable(Load own, long now) {
+    askedNanos.values().removeIf(asked -> now - asked >= ASKED_NANOS);
+    List<Primary> movable = new ArrayList<>();
+    for (Replica replica : host.assignments.replicas()) {
+      Primary primary = replica.primary();
+      if (primary != null
+          && primary.canCommit()
+          && replica.config().successor() == NodeIds.NONE
+          && !askedNanos.containsKey(replica.partition)
+          && !hasALateMember(primary, own)) {
+        movable.add(primary);
+      }
+    }
+    return movable;
+  }
+
+  /** A handover waits for every member several times, and a commit only once. */
+  private boolean hasALateMember(Primary primary, Load own) {
+    for (Follower follower : primary.followers) {
+      Receiver peer = peers.get(follower.link.peer());
+      if (follower.isRequired()
+          && peer != null
+          && peer.lateMicros() > Math.max(SLIGHTLY_LATE_MICROS, own.queueMicros())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean couldLead(Receiver peer, Primary primary) {
+    for (Follower follower : primary.followers) {
+      if (follower.link == peer.link) {
+        return follower.role == Follower.Role.MEMBER && follower.fitness() == Fitness.WHOLE;
+      }
+    }
+    return false;
+  }
+
+  private void give(Primary primary, Receiver to, List<Integer> partitions, long now) {
+    partitions.add(primary.replica.partition);
+    askedNanos.put(primary.replica.partition, now);
+    to.onGiven(workOf(primary), now);
+  }
+
+  private void ask(Receiver to, List<Integer> partitions, long waitMillis) {
+    host.parts.env().reached("a primary asks for a handover");
+    host.parts
+        .managers()
+        .passOn(new ReportMessage.HandOver(to.link.peer(), partitions, waitMillis));
+  }
+
+  private long workOf(Primary primary) {
+    return host.work.microsPerSecond(primary);
+  }
+
+  /** What its peers lead, on average. */
+  long usualWorkMicros() {
+    long sum = 0;
+    for (Receiver peer : peers.values()) {
+      sum += peer.told().workMicros();
+    }
+    return sum / Math.max(1, peers.size());
+  }
+}

@@ -1,0 +1,61 @@
+package dev.understudy.node.balance;
+
+import dev.understudy.node.link.PeerMessage;
+import java.util.Collection;
+
+/**
+ * Asks peers that lead more for some of their primaries. It asks one at a time, so a node that has
+ * returned or recovered shows what each step does to it before it takes the next.
+ */
+final class Invitations {
+  private static final long SECOND_NANOS = 1_000_000_000L;
+  private static final long STEP_NANOS = 400_000_000L;
+
+  /** If it sheds within this time after it has asked, it has asked for too much. */
+  private static final long TRIAL_NANOS = 5 * SECOND_NANOS;
+
+  private static final long FIRST_REST_NANOS = 2 * SECOND_NANOS;
+  private static final long LONGEST_REST_NANOS = 32 * SECOND_NANOS;
+
+  /** It begins to ask when a peer leads this part more. A first layout stays below that. */
+  private static final int UNEVEN_DIVISOR = 6;
+
+  /** It then goes on until none leads this part more. */
+  private static final int EVEN_DIVISOR = 32;
+
+  private boolean isAsking;
+  private long dueNanos;
+  private long trialEndNanos;
+  private long restNanos = FIRST_REST_NANOS;
+  private int turn;
+
+  void onShed(long now) {
+    if (now < trialEndNanos) {
+      restNanos = Math.min(LONGEST_REST_NANOS, 2 * restNanos);
+      trialEndNanos = 0;
+    }
+    dueNanos = now + restNanos;
+  }
+
+  /** Comes at each tick at which calls here have lately waited no longer than elsewhere. */
+  void onCalm(int primaries, Collection<Receiver> peers, long now) {
+    if (now < dueNanos) {
+      return;
+    }
+    dueNanos = now + STEP_NANOS;
+    int most = primaries + 1 + primaries / (isAsking ? EVEN_DIVISOR : UNEVEN_DIVISOR);
+    Receiver[] ahead =
+        peers.stream().filter(peer -> peer.told().primaries() > most).toArray(Receiver[]::new);
+    isAsking = ahead.length > 0;
+    if (!isAsking) {
+      restNanos = now < trialEndNanos ? restNanos : FIRST_REST_NANOS;
+      return;
+    }
+    Receiver asked = ahead[Math.floorMod(turn++, ahead.length)];
+    int all = primaries + peers.stream().mapToInt(peer -> peer.told().primaries()).sum();
+    int mean = all / (peers.size() + 1);
+    int wanted = Math.min(asked.told().primaries() - mean, mean - primaries);
+    asked.link.send(new PeerMessage.Invitation(Math.max(1, wanted)));
+    trialEndNanos = now + TRIAL_NANOS;
+  }
+}

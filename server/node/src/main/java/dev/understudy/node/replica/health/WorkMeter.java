@@ -1,0 +1,64 @@
+package dev.understudy.node.replica.health;
+
+import dev.understudy.node.link.NodeClock;
+import dev.understudy.node.replica.protocol.Primary;
+
+/**
+ * What a node's primaries have lately cost it: each by itself, and all together. Sums halve in each
+ * period, but only when they are next used, so an idle primary is never visited.
+ */
+public final class WorkMeter {
+  /** What the loop and the worker take for a call that is too short to be timed. */
+  private static final long CALL_NANOS = 15_000;
+
+  private static final long PERIOD_NANOS = 250_000_000L;
+
+  private final NodeClock clock;
+  private final Sum all = new Sum();
+
+  /** Work that counts for less as it ages. */
+  public static final class Sum {
+    private long nanos;
+    private long period;
+
+    private long in(long newPeriod) {
+      nanos >>= Math.min(Long.SIZE - 1, newPeriod - period);
+      period = newPeriod;
+      return nanos;
+    }
+  }
+
+  public WorkMeter(NodeClock clock) {
+    this.clock = clock;
+  }
+
+  public void onCall(Primary primary) {
+    add(primary, CALL_NANOS);
+  }
+
+  public void add(Primary primary, long nanos) {
+    long period = clock.turnNanos() / PERIOD_NANOS;
+    primary.work.nanos = primary.work.in(period) + nanos;
+    all.nanos = all.in(period) + nanos;
+  }
+
+  /** Its work leaves with it. */
+  public void onResigned(Primary primary) {
+    add(primary, -primary.work.in(clock.turnNanos() / PERIOD_NANOS));
+  }
+
+  public long microsPerSecond() {
+    return rateOf(all);
+  }
+
+  public long microsPerSecond(Primary primary) {
+    return rateOf(primary.work);
+  }
+
+  /** The earlier periods add up to one. */
+  private long rateOf(Sum sum) {
+    long now = clock.turnNanos();
+    long spanMicros = (PERIOD_NANOS + now % PERIOD_NANOS) / 1000;
+    return Math.max(0, sum.in(now / PERIOD_NANOS)) * 1000 / spanMicros;
+  }
+}
