@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -192,6 +193,7 @@ public final class Explorer {
   private final class Search {
     final TreeMap<Long, Result> failed = new TreeMap<>();
     final Coverage coverage = new Coverage();
+    private final TreeSet<Long> running = new TreeSet<>();
     private final long last;
     private long next;
     private long done;
@@ -216,11 +218,16 @@ public final class Explorer {
     }
 
     private synchronized @Nullable Long take() {
-      return next > last || failed.size() >= maxFailures || hasLostAThread ? null : next++;
+      if (next > last || failed.size() >= maxFailures || hasLostAThread) {
+        return null;
+      }
+      running.add(next);
+      return next++;
     }
 
     private synchronized void onResult(long seed, Result result) {
       done++;
+      running.remove(seed);
       hasLostAThread |= result.firstRule().equals(Result.ENDLESS_CALL);
       coverage.addAll(result.coverage());
       if (!result.report().ok()) {
@@ -229,7 +236,9 @@ public final class Explorer {
       }
       if (System.nanoTime() - reportedAt > PROGRESS_NANOS) {
         reportedAt = System.nanoTime();
-        progress.accept(done + " seeds, " + failed.size() + " failed");
+        // Otherwise nobody could name a seed that never ends.
+        String oldest = running.isEmpty() ? "" : "; the oldest that runs is " + running.first();
+        progress.accept(done + " seeds, " + failed.size() + " failed" + oldest);
       }
     }
   }
