@@ -94,15 +94,14 @@ class DamagedStreamsTest {
       story.run(ofSeconds(70));
       story.stop(last, Machine::kill);
       var drive = DamagedRowsTest.harmed(story, last);
-      DamagedRowsTest.runsOn(drive)
-          .forEach(file -> drive.flipBit(file, drive.read(file).length - 10));
+      DamagedRowsTest.runsOn(drive).forEach(file -> drive.flipBit(file, 10));
       DamagedRowsTest.dropParity(drive);
       story.start(last);
       // A partition reads its request ids at its first call, which waits until it is given up.
       IntStream.range(0, 100).forEach(number -> story.client.send("list", "busy" + number, 1));
       story.run(ofSeconds(70));
 
-      // Only the last run of each file is hit.
+      // Only the first block of each file is hit, which has the ids of its lowest partition.
       int refused = 0;
       for (int number = 0; number < 100; number++) {
         StoryClient.Pending call = story.client.send("append", "busy" + number, "on");

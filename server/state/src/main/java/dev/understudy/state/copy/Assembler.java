@@ -3,6 +3,7 @@ package dev.understudy.state.copy;
 import dev.understudy.env.Completion;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.MalformedException;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ final class Assembler {
   private final ArrayDeque<Runnable> steps = new ArrayDeque<>();
   private Block block = new Block();
   private long ballastBytes;
+  private long reusedBytes;
   private int unstoredBallastBytes;
   private boolean working;
   private boolean stopped;
@@ -28,6 +30,9 @@ final class Assembler {
   /** Hears how the import goes. Nothing follows a failure or the end. */
   interface Listener {
     void onImported(long bytes);
+
+    /** The import has taken a piece of an earlier attempt. */
+    void onResumed();
 
     void onFinished();
 
@@ -77,7 +82,13 @@ final class Assembler {
 
   /** Takes a message of the stream, and says whether it was a valid one. */
   boolean accept(CopyMessage message) {
-    if (message instanceof CopyMessage.Literal literal) {
+    if (message instanceof CopyMessage.Compressed compressed) {
+      try {
+        return accept(compressed.plain());
+      } catch (MalformedException wrong) {
+        return false;
+      }
+    } else if (message instanceof CopyMessage.Literal literal) {
       block.add(new Part(literal.bytes(), 0, literal.bytes().length));
     } else if (message instanceof CopyMessage.Reuse reuse
         && reuse.chunk() >= 0
@@ -123,7 +134,12 @@ final class Assembler {
   private void onStepDone(long bytes) {
     Runnable next = steps.poll();
     working = next != null;
-    listener.onImported(bytes);
+    long reused = target.reusedBytes() - reusedBytes;
+    if (reused > 0 && reusedBytes == 0) {
+      listener.onResumed();
+    }
+    reusedBytes += reused;
+    listener.onImported(bytes + reused);
     if (next != null && !stopped) {
       next.run();
     }
@@ -155,7 +171,7 @@ final class Assembler {
     }
     Runnable add = () -> target.add(bytes, then(() -> onStepDone(bytes.length)));
     List<byte[]> arrived = complete.arrived();
-    if (arrived.isEmpty()) {
+    if (arrived.isEmpty() || target.keepsItself(bytes)) {
       env.atEndOfTurn(() -> then(add).onComplete(null));
     } else {
       spool.append(arrived, ballastBytes, then(add));

@@ -109,6 +109,11 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
   }
 
   @Override
+  public void onResumed() {
+    transfer.onResumed();
+  }
+
+  @Override
   public void onFinished() {
     transfer.onFinished();
   }
@@ -134,7 +139,8 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
     Snapshots.Import target =
         copies.snapshots.startImport(transfer.partition, offered.index(), offered.term());
     assembler = new Assembler(env, transfer.spool, have.ballastBytes(), target, this);
-    channel.send(have);
+    byte[] pieces = target.piecesAtHand();
+    channel.send(pieces == null ? have : new CopyMessage.HaveFiles(have, pieces));
     requestTurn();
   }
 
@@ -142,6 +148,8 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
     window.spend(message.cost(), offer == null ? 0 : offer.spareNanos(), env.nanos());
     if (message instanceof CopyMessage.Literal || message instanceof CopyMessage.Ballast) {
       transfer.transferredBytes += message.cost();
+    } else if (message instanceof CopyMessage.Compressed compressed) {
+      transfer.transferredBytes += compressed.bytes().length;
     }
     if (message instanceof CopyMessage.End) {
       allArrived = true;

@@ -2,6 +2,8 @@ package dev.understudy.state.copy;
 
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Family;
+import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.state.compression.Zstandard;
 import java.util.List;
 
 /**
@@ -22,6 +24,8 @@ public sealed interface CopyMessage {
           .with(8, Ballast.class)
           .with(9, End.class)
           .with(10, FetchPart.class)
+          .with(11, HaveFiles.class)
+          .with(12, Compressed.class)
           .with(15, FetchBundle.class);
 
   /** The most that one message carries: a live write never waits behind more of one copy. */
@@ -59,6 +63,9 @@ public sealed interface CopyMessage {
   /** What earlier attempts left with the receiver: the digests of chunks, end to end. */
   record Have(byte[] digests, long ballastBytes) implements CopyMessage {}
 
+  /** The same from a receiver that takes files too. It is sent from the third feature level. */
+  record HaveFiles(Have rows, byte[] pieces) implements CopyMessage {}
+
   /** Lets the sender send more. Even a credit of nothing shows that the receiver is alive. */
   record Credit(int bytes) implements CopyMessage {}
 
@@ -72,6 +79,29 @@ public sealed interface CopyMessage {
     @Override
     public String toString() {
       return "Literal[" + bytes.length + " bytes]";
+    }
+  }
+
+  /** A {@link Literal} of that length. It is sent from the third feature level. */
+  record Compressed(int method, int length, byte[] bytes) implements CopyMessage {
+    /** Both ends work as long on it as on the plain bytes. */
+    @Override
+    public int cost() {
+      return length;
+    }
+
+    Literal plain() {
+      if (method != Zstandard.METHOD || length < 0 || length > PIECE_BYTES) {
+        throw new MalformedException("no literal is compressed as " + this);
+      }
+      byte[] plain = new byte[length];
+      Zstandard.decompress(bytes, 0, bytes.length, plain, 0, length);
+      return new Literal(plain);
+    }
+
+    @Override
+    public String toString() {
+      return "Compressed[" + bytes.length + " bytes for " + length + ", method " + method + "]";
     }
   }
 

@@ -5,8 +5,12 @@ import dev.understudy.env.Timer;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Hello;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.state.compression.Compressor;
+import dev.understudy.state.compression.Zstandard;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +25,9 @@ final class Sender implements Channel.Handler<CopyMessage> {
 
   private static final int PIECES_OF_A_BLOCK = Snapshots.BLOCK_BYTES / CopyMessage.PIECE_BYTES;
 
+  /** A shorter block is not worth a trip to the bulk worker. */
+  private static final int LEAST_COMPRESSED_BYTES = 4 << 10;
+
   private final Copies copies;
   private final Environment env;
   private final ArrayDeque<CopyMessage> outbox = new ArrayDeque<>();
@@ -29,6 +36,10 @@ final class Sender implements Channel.Handler<CopyMessage> {
   private Snapshots.@Nullable Export export;
   private @Nullable Timer watchdog;
   private Stage stage = Stage.AWAITING_FETCH;
+
+  /** Null if blocks go as they are. */
+  private @Nullable Compressor compressor;
+
   private boolean admitted;
   private boolean urgent;
   private boolean heard;
@@ -73,6 +84,8 @@ final class Sender implements Channel.Handler<CopyMessage> {
       }
     } else if (message instanceof CopyMessage.Have have && stage == Stage.AWAITING_HAVE) {
       onHave(have);
+    } else if (message instanceof CopyMessage.HaveFiles have && stage == Stage.AWAITING_HAVE) {
+      onHaveFiles(have);
     } else if (message instanceof CopyMessage.Credit more) {
       credit += more.bytes();
       advance();
@@ -132,11 +145,32 @@ final class Sender implements Channel.Handler<CopyMessage> {
     }
   }
 
+  private void onHaveFiles(CopyMessage.HaveFiles have) {
+    Snapshots.Export files;
+    try {
+      files = Objects.requireNonNull(export).asFiles(have.pieces());
+    } catch (MalformedException e) {
+      refuse(String.valueOf(e.getMessage()));
+      return;
+    }
+    if (files == null) {
+      onHave(have.rows());
+    } else {
+      export = files;
+      begin(have.rows());
+    }
+  }
+
   private void onHave(CopyMessage.Have have) {
+    compressor = copies.switchboard.level() >= Levels.THIRD ? new Compressor() : null;
     Decoder in = new Decoder(have.digests());
     for (int chunk = 0; in.remaining() >= Chunk.Digest.BYTES; chunk++) {
       receiverHas.put(new Chunk.Digest(in.getLong(), in.getLong()), chunk);
     }
+    begin(have);
+  }
+
+  private void begin(CopyMessage.Have have) {
     ballastLeft = Math.max(0, copies.ballastBytes - Math.max(0, have.ballastBytes()));
     stage = Stage.BLOCKS;
     advance();
@@ -165,35 +199,46 @@ final class Sender implements Channel.Handler<CopyMessage> {
       closeExport();
       stage = Stage.BALLAST;
       onProduced();
-    } else if (receiverHas.isEmpty()) {
-      addLiteral(block, 0, block.length);
-      endBlock(block);
+    } else if (receiverHas.isEmpty()
+        && (compressor == null || block.length < LEAST_COMPRESSED_BYTES)) {
+      onCut(cut(block, null));
     } else {
-      env.offloadBulk(() -> Chunk.cut(block, 0), chunks -> addChunks(block, chunks));
+      env.offloadBulk(() -> cut(block, compressor), this::onCut);
     }
   }
 
-  private void addChunks(byte[] block, List<Chunk> chunks) {
-    for (Chunk chunk : chunks) {
+  /** Turns a block into messages. Any thread may, one block at a time. */
+  private List<CopyMessage> cut(byte[] block, @Nullable Compressor with) {
+    List<CopyMessage> messages = new ArrayList<>();
+    int from = 0;
+    for (Chunk chunk : receiverHas.isEmpty() ? List.<Chunk>of() : Chunk.cut(block, 0)) {
       Integer number = receiverHas.get(chunk.digest());
-      if (number == null) {
-        addLiteral(block, (int) chunk.offset(), (int) chunk.offset() + chunk.length());
-      } else {
-        outbox.add(new CopyMessage.Reuse(number));
+      if (number != null) {
+        addLiterals(block, from, (int) chunk.offset(), with, messages);
+        messages.add(new CopyMessage.Reuse(number));
+        from = (int) chunk.offset() + chunk.length();
       }
     }
-    endBlock(block);
+    addLiterals(block, from, block.length, with, messages);
+    messages.add(new CopyMessage.BlockEnd(Chunk.checksum(block)));
+    return messages;
   }
 
-  private void addLiteral(byte[] block, int from, int to) {
+  private static void addLiterals(
+      byte[] block, int from, int to, @Nullable Compressor with, List<CopyMessage> messages) {
     for (int at = from; at < to; at += CopyMessage.PIECE_BYTES) {
-      int end = Math.min(to, at + CopyMessage.PIECE_BYTES);
-      outbox.add(new CopyMessage.Literal(Arrays.copyOfRange(block, at, end)));
+      int length = Math.min(to - at, CopyMessage.PIECE_BYTES);
+      int shorter = with == null || with.passes(length) ? 0 : with.compress(block, at, length);
+      messages.add(
+          with == null || shorter == 0
+              ? new CopyMessage.Literal(Arrays.copyOfRange(block, at, at + length))
+              : new CopyMessage.Compressed(
+                  Zstandard.METHOD, length, Arrays.copyOf(with.made(), shorter)));
     }
   }
 
-  private void endBlock(byte[] block) {
-    outbox.add(new CopyMessage.BlockEnd(Chunk.checksum(block)));
+  private void onCut(List<CopyMessage> messages) {
+    outbox.addAll(messages);
     onProduced();
   }
 

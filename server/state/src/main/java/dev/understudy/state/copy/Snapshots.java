@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * What a store does for full copies. A snapshot is a sequence of opaque blocks, which the importer
  * gets exactly as the exporter gave them. Neither side resumes anything: after a break both start
  * over, and only the bytes that the receiver lacks cross the network. For that to work, equal state
- * should give equal runs of bytes: a stable order, and no compression.
+ * should give equal runs of bytes: a stable order, and no compression. A copy of files resumes by
+ * itself, piece by piece.
  *
  * <p>A callback may run before the call returns. One call at a time is open on an export or import.
  */
@@ -62,6 +63,16 @@ public interface Snapshots {
     /** About the size of all blocks, without ballast. */
     long estimatedBytes();
 
+    /**
+     * The same state as the store's own files, or null if it is to go as rows. It is asked before
+     * the first block, and closing the answer closes this too.
+     *
+     * @param atHand the receiver's {@link Import#piecesAtHand}
+     */
+    default @Nullable Export asFiles(byte[] atHand) {
+      return null;
+    }
+
     /** Gives the next block, or null after the last. It fails if the state is damaged or gone. */
     void next(Consumer<byte @Nullable []> then, Runnable failed);
 
@@ -71,6 +82,23 @@ public interface Snapshots {
 
   /** A state that is being built, and does not exist until it is finished. */
   interface Import {
+    /**
+     * Names what earlier attempts have left of copies of files. It is null if it takes only rows.
+     */
+    default byte @Nullable [] piecesAtHand() {
+      return null;
+    }
+
+    /** Whether the block that is to be added next need not be kept for a later attempt. */
+    default boolean keepsItself(byte[] block) {
+      return false;
+    }
+
+    /** How much it has taken from its {@link #piecesAtHand} so far. */
+    default long reusedBytes() {
+      return 0;
+    }
+
     /** Takes the next block, and completes when there is room for another. */
     void add(byte[] block, Completion done);
 

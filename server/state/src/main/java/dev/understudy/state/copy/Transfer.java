@@ -137,10 +137,14 @@ final class Transfer {
     importedBytes = alreadyBytes;
     importedAtTick = alreadyBytes;
     if (resuming) {
-      resumed = true;
-      env.reached("copy: resumed");
-      env.trace(partition, "resuming the copy");
+      onResumed();
     }
+  }
+
+  void onResumed() {
+    resumed = true;
+    env.reached("copy: resumed");
+    env.trace(partition, "resuming the copy");
   }
 
   void onRefused() {

@@ -294,7 +294,7 @@ public final class RunEngine implements Engine {
     if (!catalog.hasPieces()) {
       return Long.MAX_VALUE;
     }
-    return MergeRule.pieceBytes(catalog.storeBytes(), hasTinyPieces);
+    return MergeRule.pieceBytes(catalog.storeBytes(), spaceReclaimer.freeBytes(), hasTinyPieces);
   }
 
   /**
@@ -302,7 +302,7 @@ public final class RunEngine implements Engine {
    */
   public boolean compresses() {
     return catalog.hasPieces()
-        && catalog.storeBytes() / workers.size() > host.settings().cacheBytes()
+        && catalog.plainBytes() / workers.size() > host.settings().cacheBytes()
         && !hasManyRuns();
   }
 

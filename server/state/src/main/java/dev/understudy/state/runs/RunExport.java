@@ -178,6 +178,7 @@ final class RunExport implements Snapshots.Export, FrozenPartition.Holder {
     return whole;
   }
 
+  @Override
   public Snapshots.@Nullable Export asFiles(byte[] atHand) {
     byte[] identity = new RunImport.OfPartition(state.partition, whole.position()).identity();
     return part == null ? FileExport.of(this, List.of(whole), identity, false, atHand) : null;

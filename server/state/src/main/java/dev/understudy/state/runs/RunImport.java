@@ -122,14 +122,17 @@ public final class RunImport implements Snapshots.Import {
         });
   }
 
+  @Override
   public byte @Nullable [] piecesAtHand() {
     return engine.catalog.hasPieces() ? engine.catalog.arrived.names() : null;
   }
 
+  @Override
   public boolean keepsItself(byte[] block) {
     return files != null || (!hasBegun && FileImport.takes(block) && engine.catalog.hasPieces());
   }
 
+  @Override
   public long reusedBytes() {
     return files == null ? 0 : files.reusedBytes();
   }
@@ -188,7 +191,7 @@ public final class RunImport implements Snapshots.Import {
   @Override
   public void finish(Completion done) {
     if (files != null) {
-      files.finish(shards -> onShipped(shards, unlessEnded(done)), unlessEnded(done));
+      files.finish(shards -> onShipped(shards, done), unlessEnded(done));
       return;
     } else if (failed != null) {
       done.onComplete(failed);

@@ -283,6 +283,7 @@ public final class RunState implements LiveState {
     if (appliedIndex == durable.index()) {
       onDurable(durable);
     } else {
+      engine.catalog.hurry();
       worker.queue.add(layers.track, () -> worker.freeze(layers));
     }
   }

@@ -70,6 +70,7 @@ final class StreamExport implements Snapshots.Export {
     return estimatedBytes;
   }
 
+  @Override
   public Snapshots.@Nullable Export asFiles(byte[] atHand) {
     List<FrozenPartition> frozen =
         left.values().stream().map(part -> ((FrozenPartition.Holder) part).frozen()).toList();

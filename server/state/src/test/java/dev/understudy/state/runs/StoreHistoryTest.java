@@ -15,10 +15,12 @@ import dev.understudy.protocol.Write;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.StateSettings;
 import dev.understudy.state.copy.Snapshots;
-import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.runs.file.StoredRuns;
+import dev.understudy.state.runs.shipping.FileExport;
+import dev.understudy.state.runs.shipping.FrozenPartition;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,10 +33,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Drives the disk store through a history that a seed draws: writes to several partitions,
- * checkpoints, copies, erasures, kills, power losses, a full disk and flipped bits. Every answer is
- * the model's, every restart finds the exact state of some entry, and that entry is no older than
- * the engine has promised, unless a bit was flipped. {@code -Dseeds=A..B} tries other histories.
+ * Drives the disk store through a history that a seed draws: writes to several partitions, which
+ * share their runs in half of the histories, checkpoints, copies of rows and of files, erasures,
+ * kills, power losses, a full disk and flipped bits. Every answer is the model's, every restart
+ * finds the exact state of some entry, and that entry is no older than the engine has promised,
+ * unless a bit was flipped. {@code -Dseeds=A..B} tries other histories.
  */
 class StoreHistoryTest implements Host.Events {
   private static final int STEPS = 120;
@@ -46,7 +49,9 @@ class StoreHistoryTest implements Host.Events {
   private World world;
   private Machine machine;
   private StateSettings settings;
-  private Engine engine;
+  private RunEngine engine;
+  private boolean isShared;
+  private Shard shard;
   private boolean flipped;
 
   /** Its entries follow from its number, so the model of any index can be made again. */
@@ -79,7 +84,7 @@ class StoreHistoryTest implements Host.Events {
   }
 
   static LongStream histories() {
-    String[] ends = System.getProperty("seeds", "1..24").split("\\.\\.", 2);
+    String[] ends = System.getProperty("seeds", "1..36").split("\\.\\.", 2);
     return LongStream.rangeClosed(Long.parseLong(ends[0]), Long.parseLong(ends[1]));
   }
 
@@ -88,11 +93,13 @@ class StoreHistoryTest implements Host.Events {
   void everyAnswerIsRightOrTheDamageIsTold(long seed) {
     random = new Random(seed * 7919);
     world = new World(seed);
+    world.takeRareBranches(true);
     machine = world.add("node");
     settings =
         StateSettings.DEFAULTS
             .withWriteBackBytes(16L << 10 << random.nextInt(8))
             .withCacheBytes(1 << random.nextInt(24));
+    isShared = seed % 2 == 0;
     for (int left = 1 + random.nextInt(6); left > 0; left--) {
       partitions.add(new Partition(3 * partitions.size(), random.nextLong()));
     }
@@ -156,19 +163,20 @@ class StoreHistoryTest implements Host.Events {
             check(partition, expected, status, result);
           });
     }
-    world.await(() -> answered[0] == count, LIMIT);
+    world.await(() -> answered[0] == count || partition.damaged, LIMIT);
   }
 
   private void readEverything(Partition partition) {
     byte[] expected = ManyGroupsService.run(partition.model, ScriptedService.EVERYTHING);
-    await(
-        then ->
-            partition.state.read(
-                ScriptedService.EVERYTHING,
-                (status, result) -> {
-                  check(partition, expected, status, result);
-                  then.accept(status);
-                }));
+    boolean[] answered = {false};
+    partition.state.read(
+        ScriptedService.EVERYTHING,
+        (status, result) -> {
+          check(partition, expected, status, result);
+          answered[0] = true;
+        });
+    // Without its request ids it waits until its owner gives it up.
+    world.await(() -> answered[0] || partition.damaged, LIMIT);
   }
 
   private void check(Partition partition, byte[] expected, Status status, byte[] result) {
@@ -188,6 +196,13 @@ class StoreHistoryTest implements Host.Events {
       world.runFor(Duration.ofSeconds(1));
       export = await(partition.state::export);
     }
+    if (export != null && index > 0 && random.nextBoolean()) {
+      List<FrozenPartition> frozen = List.of(((FrozenPartition.Holder) export).frozen());
+      byte[] identity =
+          new RunImport.OfPartition(partition.number, new Position(index, 1)).identity();
+      Snapshots.Export files = FileExport.of(export, frozen, identity, isShared, new byte[0]);
+      export = files == null ? export : files;
+    }
     List<byte[]> blocks = export == null ? null : drain(partition, export);
     if (blocks == null || index == 0) {
       return;
@@ -195,15 +210,7 @@ class StoreHistoryTest implements Host.Events {
     assertEquals(index, export.index());
     erase(partition);
     apply(partition, random.nextInt((int) Math.min(index, 50)));
-    Snapshots.Import copy =
-        engine.startImport(
-            partition.number,
-            new Position(index, 1),
-            built -> {
-              partition.state.close();
-              partition.become(built);
-              partition.promised = index;
-            });
+    Snapshots.Import copy = startImport(partition, new Position(index, 1));
     int cut = random.nextInt(3) == 0 ? random.nextInt(blocks.size() + 1) : -1;
     IOException failure = null;
     for (int next = 0; next < blocks.size() && next != cut && failure == null; next++) {
@@ -222,6 +229,55 @@ class StoreHistoryTest implements Host.Events {
       copy.abandon();
     }
     readEverything(partition);
+  }
+
+  private Snapshots.Import startImport(Partition partition, Position position) {
+    if (!isShared) {
+      return engine.startImport(
+          partition.number,
+          position,
+          built -> {
+            partition.state.close();
+            partition.become(built);
+            partition.promised = position.index();
+          });
+    }
+    RunImport.OfPartition lone = new RunImport.OfPartition(partition.number, position);
+    return new RunImport(
+        engine,
+        new RunImport.Blocks() {
+          @Override
+          public void read(byte[] block, ImportedRuns into) {
+            lone.read(block, into);
+          }
+
+          @Override
+          public byte[] identity() {
+            return lone.identity();
+          }
+
+          @Override
+          public boolean expects(StoredRuns brought) {
+            return brought.isShared() && brought.position().equals(position);
+          }
+        },
+        (from, made, done) -> {
+          engine.erase(partition.number);
+          made.forEach(engine::adopt);
+          from.abandon();
+          partition.become(attach(partition, position));
+          partition.promised = 0;
+          engine.catalog.list(shard, shard.stored(), () -> done.onComplete(null));
+        });
+  }
+
+  private LiveState attach(Partition partition, Position position) {
+    if (!isShared) {
+      return engine.attach(partition.number, position);
+    }
+    RunState state = engine.attachBeside(partition.number, shard);
+    shard = state.shard;
+    return state;
   }
 
   /** Null if it failed. */
@@ -254,7 +310,7 @@ class StoreHistoryTest implements Host.Events {
       assertTrue(tries < 10, "the erasure is never synced");
       world.runFor(Duration.ofSeconds(1));
     }
-    partition.become(engine.attach(partition.number, Position.EMPTY));
+    partition.become(attach(partition, Position.EMPTY));
   }
 
   private void restart() {
@@ -269,12 +325,13 @@ class StoreHistoryTest implements Host.Events {
   private void start() {
     Host host = new Host(machine.start(), new ManyGroupsService(), settings, Observer.NONE, this);
     engine = new RunEngine(host, new DiskStore(1 + random.nextInt(3)));
+    shard = null;
     TreeMap<Integer, Position> found = await(engine::open);
     for (Partition partition : partitions) {
       Position position = found.getOrDefault(partition.number, Position.EMPTY);
       assertTrue(flipped || position.index() >= partition.promised, "a promise was broken");
       partition.promised = position.index();
-      partition.become(engine.attach(partition.number, position));
+      partition.become(attach(partition, position));
     }
     partitions.forEach(this::readEverything);
   }

@@ -15,7 +15,7 @@ public final class MergeRule {
   /** How long rows that no longer count may stay in a file that others still use. */
   static final long SHARED_FILE_HOURS = 12;
 
-  /** A deleted row is gone within so many hours, or one for each so many bytes of the store. */
+  /** A deleted row is gone within so many hours, or one for each so many bytes of plain rows. */
   private static final long LEAST_PURGE_HOURS = 24;
 
   private static final long BYTES_FOR_A_PURGE_HOUR = 32_000_000_000L;
@@ -40,9 +40,13 @@ public final class MergeRule {
   public static final int MANY_RUNS = 7;
 
   /** A piece is this share of the store, as a divisor, within the bounds that follow. */
-  private static final int PIECE_SHARE = 64;
+  private static final int PIECE_SHARE = 128;
 
-  private static final long LEAST_PIECE_BYTES = 8 << 20;
+  /** A merge needs room for several, so one is at most this share of what is free. */
+  private static final int FREE_SHARE = 32;
+
+  private static final long LEAST_PIECE_BYTES = 4 << 20;
+  private static final long LEAST_CRAMPED_PIECE_BYTES = 256 << 10;
   private static final long TINY_PIECE_BYTES = 2 << 10;
   private static final long MOST_PIECE_BYTES = 256 << 20;
 
@@ -51,6 +55,12 @@ public final class MergeRule {
 
   /** A smaller merge of upper tiers is soon merged again. */
   private static final long COLD_BYTES = 64 << 20;
+
+  /** The disk is short of space with less than this share of the store free, as a divisor. */
+  private static final int SHORT_SHARE = 5;
+
+  /** Then no shard is rewritten for less than this share of it, however little is free. */
+  private static final double LEAST_SPARE_SHARE = 0.02;
 
   private MergeRule() {}
 
@@ -79,8 +89,14 @@ public final class MergeRule {
     return tiers.size() - (Long.SIZE - 1 - Long.numberOfLeadingZeros(times));
   }
 
-  static long staleHours(long storeBytes) {
-    return Math.max(LEAST_PURGE_HOURS, storeBytes / BYTES_FOR_A_PURGE_HOUR) - SHARED_FILE_HOURS;
+  static double spareShare(long freeBytes, long storeBytes, boolean isSpaceWanted) {
+    return isSpaceWanted || freeBytes < storeBytes / SHORT_SHARE
+        ? Math.max(LEAST_SPARE_SHARE, freeBytes / 2.0 / Math.max(1, storeBytes))
+        : Double.POSITIVE_INFINITY;
+  }
+
+  static long staleHours(long plainBytes) {
+    return Math.max(LEAST_PURGE_HOURS, plainBytes / BYTES_FOR_A_PURGE_HOUR) - SHARED_FILE_HOURS;
   }
 
   /** How long a store of that size may take over rewriting itself, however soon that is wanted. */
@@ -93,10 +109,11 @@ public final class MergeRule {
     return TimeUnit.NANOSECONDS.toHours(nanos) >= LEAST_PURGE_HOURS;
   }
 
-  public static long pieceBytes(long storeBytes, boolean mayBeTiny) {
-    return Math.max(
-        mayBeTiny ? TINY_PIECE_BYTES : LEAST_PIECE_BYTES,
-        Math.min(MOST_PIECE_BYTES, storeBytes / PIECE_SHARE));
+  public static long pieceBytes(long storeBytes, long freeBytes, boolean mayBeTiny) {
+    long usual =
+        Math.max(mayBeTiny ? TINY_PIECE_BYTES : LEAST_PIECE_BYTES, storeBytes / PIECE_SHARE);
+    long cramped = Math.max(LEAST_CRAMPED_PIECE_BYTES, freeBytes / FREE_SHARE);
+    return Math.min(MOST_PIECE_BYTES, Math.min(usual, cramped));
   }
 
   public static boolean isSmall(long bytes, long pieceBytes) {

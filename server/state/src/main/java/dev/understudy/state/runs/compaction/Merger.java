@@ -131,6 +131,7 @@ public final class Merger {
       if (due) {
         rewriteWriter.write(steps, failure -> onEnded(steps, failure));
       } else if (!merging.isEmpty()) {
+        engine.catalog.hurry();
         startAfter(NO_ROOM_NANOS);
       }
     }

@@ -31,12 +31,6 @@ public final class SpaceReclaimer {
   private static final double USUAL_SHARE = 1 / 2.0;
   private static final double HURRIED_SHARE = 1 / 3.0;
 
-  /** The disk is short of space with less than this share of the store free, as a divisor. */
-  private static final int SHORT_SHARE = 5;
-
-  /** Then no partition is rewritten for less than this share of it, however little is free. */
-  private static final double LEAST_SPARE_SHARE = 0.02;
-
   /** A merge that writes no more than this share of what is free always may, as a divisor. */
   private static final int LAST_ROOM_SHARE = 16;
 
@@ -111,6 +105,7 @@ public final class SpaceReclaimer {
     hurriedUntilNanos = env.nanos() + HURRY_GAP_NANOS;
     if (env.nanos() >= nextHurryNanos) {
       nextHurryNanos = env.nanos() + HURRY_GAP_NANOS;
+      engine.catalog.hurry();
       engine.flushDeletions();
       sweep(0, HURRIED_SHARE);
     }
@@ -139,11 +134,8 @@ public final class SpaceReclaimer {
 
   public MergeRule.Conditions conditions() {
     long freeBytes = freeBytes();
-    boolean isShort = freeBytes < storeBytes / SHORT_SHARE || env.nanos() < hurriedUntilNanos;
     double spareShare =
-        isShort
-            ? Math.max(LEAST_SPARE_SHARE, freeBytes / 2.0 / Math.max(1, storeBytes))
-            : Double.POSITIVE_INFINITY;
+        MergeRule.spareShare(freeBytes, storeBytes, env.nanos() < hurriedUntilNanos);
     long leftBytes = freeBytes - engine.merger.promisedBytes();
     // Both the active and the frozen memtables have yet to be written.
     long besideFlushes = leftBytes - 2 * engine.mostUnwrittenBytes();
@@ -155,7 +147,7 @@ public final class SpaceReclaimer {
   private void sweep(long patienceNanos, double mostDeadShare) {
     Collection<RunFile> files = engine.catalog.files();
     storeBytes = engine.catalog.storeBytes();
-    staleHours = MergeRule.staleHours(storeBytes);
+    staleHours = MergeRule.staleHours(engine.catalog.plainBytes());
     double deadShare = Math.min(mostDeadShare, conditions().spareShare());
     boolean tooManySmall = files.stream().filter(this::isSmall).count() > MOST_SMALL_FILES;
     boolean doomed = false;

@@ -27,11 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Catalog {
   public static final String DRAFT = StoreManifest.NAME + ".new";
-  private static final long RETRY_NANOS = 1_000_000_000;
-  private static final long LONGEST_GAP_NANOS = 1_000_000_000;
-
-  /** Manifests that nobody waits for take about a megabyte a second. */
-  private static final long GAP_NANOS_PER_BYTE = 1000;
 
   public final ArrivedPieces arrived;
 
@@ -50,6 +45,7 @@ public final class Catalog {
   private final TreeMap<Long, RunFile> files = new TreeMap<>();
   private long nextFile = 1;
   private long storeBytes;
+  private long savedBytes;
   private boolean exists;
   private boolean hasPieces;
 
@@ -62,7 +58,7 @@ public final class Catalog {
   private int unsavedErasures;
 
   private boolean saving;
-  private long restUntilNanos;
+  private final ListPace pace = new ListPace();
   private @Nullable Timer rest;
 
   private record StreamCopy(StoredStream stream, List<StoredRuns> states) {}
@@ -267,9 +263,17 @@ public final class Catalog {
     return storeBytes;
   }
 
+  /** The same before compression. */
+  public long plainBytes() {
+    return storeBytes + savedBytes;
+  }
+
   private void count(StoredRuns stored, int sign) {
     storeBytes += sign * stored.runs().bytes;
-    stored.runs().pieces().forEach(piece -> piece.run().file.liveBytes += sign * piece.bytes());
+    for (Piece piece : stored.runs().pieces()) {
+      piece.run().file.liveBytes += sign * piece.bytes();
+      savedBytes += sign * piece.share(piece.run().savedBytes);
+    }
   }
 
   /** Keeps its files until it is released. They must not have gone yet. */
@@ -329,13 +333,26 @@ public final class Catalog {
       if (rest != null) {
         rest.cancel();
       }
-      long delayNanos = waiting.isEmpty() ? Math.max(0, restUntilNanos - env.nanos()) : 0;
+      long delayNanos = waiting.isEmpty() ? pace.restNanos(env.nanos()) : 0;
       rest = env.schedule(delayNanos, this::save);
     }
   }
 
+  /** Somebody waits for the next lists, though not for each at once. */
+  public void hurry() {
+    pace.hurry(env.nanos());
+  }
+
+  void onWritten(long runBytes) {
+    pace.onWritten(runBytes);
+  }
+
   private void save() {
     rest = null;
+    if (waiting.isEmpty() && pace.restNanos(env.nanos()) > 0) {
+      onChanged();
+      return;
+    }
     saving = true;
     changed = false;
     List<Runnable> durable = onceDurable;
@@ -389,8 +406,7 @@ public final class Catalog {
       List<Runnable> durable, List<Completion> served, int bytes, @Nullable IOException failure) {
     saving = false;
     writeFailures.onWritten(this, failure);
-    long gapNanos = Math.min(LONGEST_GAP_NANOS, GAP_NANOS_PER_BYTE * bytes);
-    restUntilNanos = env.nanos() + (failure == null ? gapNanos : RETRY_NANOS);
+    pace.onSaved(env.nanos(), bytes, failure != null);
     if (failure == null) {
       exists = true;
       durable.forEach(Runnable::run);

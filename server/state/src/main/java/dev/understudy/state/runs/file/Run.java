@@ -44,6 +44,9 @@ public final class Run {
   /** A lone partition has every later change in the layers above. It is set before it is listed. */
   public long throughIndex;
 
+  /** How much longer it would be without compression. It is set before it is listed. */
+  public long savedBytes;
+
   /** Whether what it hides is to go now, whatever its hour. That is for the loop. */
   public boolean isOverdue;
 

@@ -71,6 +71,7 @@ public final class RunBuilder {
 
   private long runStart;
   private long rowCount;
+  private long savedBytes;
   private Stage stage = Stage.LEADING;
 
   /**
@@ -188,6 +189,7 @@ public final class RunBuilder {
     Run.Tally tally = new Run.Tally(rowCount, deletions, coveredBytes, sinceHour, hasDeletions);
     Run.Seal seal = Run.Seal.in(file, runChecksum.getValue());
     Run run = new Run(file, runStart, treeBytes, rootLength, idsLength, tally, seal);
+    run.savedBytes = savedBytes;
     beginRun();
     return run;
   }
@@ -207,6 +209,7 @@ public final class RunBuilder {
     Run run =
         new Run(file, runStart, sent.treeBytes, sent.rootLength, sent.idsLength, sent.tally, seal);
     run.throughIndex = sent.throughIndex;
+    run.savedBytes = sent.savedBytes;
     beginRun();
     return run;
   }
@@ -224,6 +227,7 @@ public final class RunBuilder {
     runStart = position();
     rowCount = 0;
     hasDeletions = false;
+    savedBytes = 0;
     firstGroup = null;
     lastGroup.set(KeyRange.START);
     runChecksum.reset();
@@ -258,6 +262,7 @@ public final class RunBuilder {
     int start = out.length();
     long offset = position();
     out.putRaw(compressor.made(), 0, length);
+    savedBytes += plain.length() - length;
     return endBlock(start, offset);
   }
 

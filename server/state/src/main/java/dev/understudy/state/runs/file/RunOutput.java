@@ -74,6 +74,7 @@ public final class RunOutput {
           builder.onWritten();
           done.onComplete(failure);
         };
+    catalog.onWritten(out.wholeLength());
     file.length = builder.outputOffset() + out.wholeLength();
     boolean syncs = sync || unsyncedBytes() >= UNSYNCED_BYTES;
     syncedLength = syncs ? file.length : syncedLength;
@@ -100,7 +101,8 @@ public final class RunOutput {
     writeParity(parity.end());
     if (openedParity != null) {
       // For a small file, this would double the syncs.
-      if (file.holds > 1 && file.length >= UNSYNCED_BYTES) {
+      if (file.holds > 1
+          && file.length >= (lane == Lane.BULK ? UNSYNCED_BYTES / 4 : UNSYNCED_BYTES)) {
         openedParity.sync(unused -> {});
       }
       openedParity.close();

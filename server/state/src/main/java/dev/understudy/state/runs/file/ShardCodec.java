@@ -17,7 +17,7 @@ import java.util.function.LongFunction;
  * <pre>
  * shard    is-shared:1 positions count:var tier...
  * tier     count:var piece...
- * piece    flags:1 extent [checksum:4] [shift:signed salt:8] through:var [from to] [bytes:var]
+ * piece    flags:1 extent [checksum:4] [shift:signed salt:8] through:var saved:var [from to] [bytes:var]
  * extent   file:var start:var tree:var root:var ids:var rows:var deletions:var covered:var hour:signed
  * </pre>
  */
@@ -74,7 +74,7 @@ public final class ShardCodec {
     if ((flags & IS_MOVED) != 0) {
       out.putSigned(seal.shift()).putLong(seal.salt());
     }
-    out.putVar(run.throughIndex);
+    out.putVar(run.throughIndex).putVar(run.savedBytes);
     if ((flags & HAS_RANGE) != 0) {
       for (KeyBound bound : List.of(piece.range().from(), piece.range().to())) {
         out.putBytes(bound.key()).putBoolean(bound.after);
@@ -90,6 +90,7 @@ public final class ShardCodec {
     Run run =
         decodeExtent(in, files, (flags & HAS_DELETIONS) != 0, file -> decodeSeal(in, flags, file));
     run.throughIndex = in.getVar();
+    run.savedBytes = in.getVar();
     KeyRange range =
         (flags & HAS_RANGE) == 0 ? KeyRange.ALL : new KeyRange(decodeBound(in), decodeBound(in));
     return new Piece(run, range, (flags & IS_CUT) == 0 ? run.bytes() : in.getVar());

@@ -1,0 +1,44 @@
+package dev.understudy.state.runs.file;
+
+/** Says when the store's list is replaced if nobody needs that at once. */
+final class ListPace {
+  private static final long SECOND_NANOS = 1_000_000_000;
+
+  /** Lists take about a megabyte a second, but none has to wait for more than a second. */
+  private static final long GAP_NANOS_PER_BYTE = 1000;
+
+  /** One that is longer than that also waits for so many times its length in runs, for a while. */
+  private static final int RUN_BYTES_PER_BYTE = 32;
+
+  private static final long PATIENCE_NANOS = 30 * SECOND_NANOS;
+  private static final long HURRY_NANOS = 5 * SECOND_NANOS;
+
+  private long savedNanos;
+  private long gapNanos;
+  private long awaitedBytes;
+  private long hurriedUntilNanos;
+
+  void onSaved(long now, int bytes, boolean hasFailed) {
+    savedNanos = now;
+    gapNanos = hasFailed ? SECOND_NANOS : Math.min(SECOND_NANOS, GAP_NANOS_PER_BYTE * bytes);
+    awaitedBytes = hasFailed || gapNanos < SECOND_NANOS ? 0 : (long) RUN_BYTES_PER_BYTE * bytes;
+  }
+
+  void onWritten(long runBytes) {
+    awaitedBytes -= runBytes;
+  }
+
+  void hurry(long now) {
+    hurriedUntilNanos = now + HURRY_NANOS;
+  }
+
+  /** It is 0 if the list is due. Otherwise it is to be asked again by then. */
+  long restNanos(long now) {
+    if (now < savedNanos + gapNanos) {
+      return savedNanos + gapNanos - now;
+    }
+    boolean waits =
+        awaitedBytes > 0 && now >= hurriedUntilNanos && now < savedNanos + PATIENCE_NANOS;
+    return waits ? SECOND_NANOS : 0;
+  }
+}
