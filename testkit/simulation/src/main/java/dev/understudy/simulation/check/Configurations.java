@@ -53,10 +53,10 @@ public final class Configurations {
     }
     newest[config.partition()] = config;
 
-    if (known != null || config.origin() != null) {
-      changes++;
-      changed.set(config.partition());
-    }
+    changes += known == null ? 0 : 1;
+ if (known != null || config.origin() != null) {
+ changed.set(config.partition());
+}
     int before = underReplicated;
     underReplicated += lacking(config) - (ended.get(config.partition()) ? 0 : lacking(known));
     ended.clear(config.partition());
@@ -119,7 +119,7 @@ public final class Configurations {
     return newest.length;
   }
 
-  /** Changes to partitions since they were laid out. */
+  /** Changes to partitions since they were laid out. A regrouping changes no role, and is none. */
   public long changes() {
     return changes;
   }
