@@ -8,7 +8,7 @@ import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.env.Environment.Level;
 import dev.understudy.protocol.CallMessage;
-import dev.understudy.protocol.operations.Event;
+import dev.understudy.protocol.Member;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.report.ReportMessage;
 import java.time.Duration;
@@ -273,10 +273,13 @@ class RegroupingTest {
       RestoredManagersTest.restore(story, images);
       last.forEach(story::start);
 
-      story.awaitEvent(Seen.decided(Event.Kind.LAID_OUT));
+      story.await(
+          () ->
+              story.config().primary().equals(Member.NOBODY)
+                  && story.config().partitions().size() == 60);
 
+      assertEquals(List.of(), story.config().members());
       story.assertWaits(ofSeconds(10));
-      assertTrue(story.configs().allMatch(config -> config.members().isEmpty()));
     }
   }
 

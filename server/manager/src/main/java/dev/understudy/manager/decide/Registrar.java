@@ -149,7 +149,7 @@ final class Registrar {
    * A manager cannot know the nodes' store when it creates a cluster. Returns why it is too late.
    */
   private @Nullable String doWithoutStreams(Round round) {
-    if (state.plan().streams() == 0) {
+    if (state.plan().streams() == 0 && !state.hasStreams()) {
       return null;
     } else if (state.isLaidOut() || state.isLayingOut() || round.batch.layout != null) {
       return "this cluster has streams, which need the disk store";

@@ -54,9 +54,9 @@ public final class Configurations {
     newest[config.partition()] = config;
 
     changes += known == null ? 0 : 1;
- if (known != null || config.origin() != null) {
- changed.set(config.partition());
-}
+    if (known != null || config.origin() != null) {
+      changed.set(config.partition());
+    }
     int before = underReplicated;
     underReplicated += lacking(config) - (ended.get(config.partition()) ? 0 : lacking(known));
     ended.clear(config.partition());

@@ -142,7 +142,7 @@ final class ScenarioDraw {
     }
     if (base == null) {
       draw.sparseNodes(seed);
-      draw.scenario = StreamDraw.addTo(draw.scenario, seed);
+      draw.scenario = StreamDraw.withRegroupings(StreamDraw.addTo(draw.scenario, seed), seed);
     }
     Scenario drawn = draw.scenario;
     List<Fault> faults = new ArrayList<>(drawn.faults());

@@ -82,7 +82,7 @@ final class SpaceDraw {
     for (int fault = 0; fault < faults; fault++) {
       toml += OverloadDraw.fault(dice, 1000 * (JOIN_SECONDS + 6));
     }
-    Scenario drawn = StreamDraw.addTo(Scenario.parse(toml), seed);
+    Scenario drawn = StreamDraw.withRegroupings(StreamDraw.addTo(Scenario.parse(toml), seed), seed);
     // The model of a hot key would be slow.
     if (drawn.workload().zipf() == 0 && dice.oneIn(2)) {
       drawn = ScenarioDraw.withAllFeatures(drawn);

@@ -17,13 +17,16 @@ final class StreamDraw {
     if (seed <= ScenarioDraw.LAST_GUARDED_SEED) {
       return drawn;
     }
-    return withRegroupings(dice.oneIn(3) ? drawn : withStreams(drawn, dice), seed);
+    return dice.oneIn(3) ? drawn : withStreams(drawn, dice);
   }
 
-  /** Half of the seeds regroup, whether they begin with streams or gather lone partitions. */
-  private static Scenario withRegroupings(Scenario drawn, long seed) {
+  /**
+   * Half of the seeds regroup, whether they begin with streams or gather lone partitions. The roles
+   * are evened out afterwards, so it is not for scenarios in which none may move.
+   */
+  static Scenario withRegroupings(Scenario drawn, long seed) {
     Dice dice = new Dice(SeededRandom.mix(seed, 271));
-    return dice.oneIn(2)
+    return seed <= ScenarioDraw.LAST_GUARDED_SEED || dice.oneIn(2)
         ? drawn
         : drawn.with("settings.regroup", dice.pick(1, 1, 2, 4)).with("settings.store", "disk");
   }
