@@ -36,9 +36,9 @@ For a marked class the check also loads and saves the migrated state, since the 
 | A forced switch, or a restore | Neither is refused. Their source may be gone, and states that can only be read are better than none. |
 | A heap service, changed along with the release | Refused. Until the last node has the new jar, the new release runs the old one, which the command does not have. |
 | `cluster restart` on many machines | Each would read the whole cluster. It skips a version that the cluster already runs at level 3. During the roll from 0.6 nothing can record a verdict, as the managers may be old, so the operator states it with `--skip-state-check`. |
-| A roll by hand | The manual asks for `check-service`. Nothing of the new release runs before the first node has stopped. |
+| A roll by hand | Nothing of the new release runs before the first node has stopped. So that node [checks its own states](bugs/roll-by-hand-drops-writes.md), and refuses to start. |
 
-Three guards for a roll by hand were considered, and none was built:
+Three guards for a roll by hand were considered, and the first was built later:
 
 - **A node that checks its own rows at its first start, and refuses.** After a stop of the whole cluster no node would start, and stored data must always open. It would also add a reading of the whole store to that start.
 - **A node that exits at the first such write while older nodes run.** Once all nodes are new and one manager is not, one write would end them all.

@@ -4,6 +4,7 @@ import dev.understudy.cli.backup.Partitions;
 import dev.understudy.cli.backup.SavedBackup;
 import dev.understudy.cli.backup.StoredStates;
 import dev.understudy.cli.cluster.LocalCluster;
+import dev.understudy.cli.cluster.LocalProcess;
 import dev.understudy.cli.options.ClusterOptions;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Operations;
@@ -15,6 +16,7 @@ import dev.understudy.service.BoundService;
 import dev.understudy.service.schema.Schema;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -66,6 +68,15 @@ final class CheckServiceCommand implements Callable<Integer> {
 
     private boolean hasPassed;
 
+    /** Unless the states have passed or are not to be checked, each node checks its own. */
+    List<LocalProcess> start(LocalCluster cluster, List<LocalProcess> processes)
+        throws IOException {
+      if (isSkipped || hasPassed) {
+        cluster.skipStateCheck();
+      }
+      return cluster.start(processes);
+    }
+
     /** Partitions that do not serve cannot be checked, and may need the nodes that start here. */
     void checkStatesIfServing(LocalCluster cluster, Operations operations) throws IOException {
       if (isDue(cluster) && isServing(operations)) {
@@ -82,7 +93,8 @@ final class CheckServiceCommand implements Callable<Integer> {
       try {
         return Operations.isUp(operations.status());
       } catch (Failure unanswered) {
-        System.err.println("The stored states were not checked: " + unanswered.getMessage());
+        System.err.println(
+            "Each node will check its own stored states: " + unanswered.getMessage());
         return false;
       }
     }

@@ -89,7 +89,7 @@ final class ClusterCommand {
       // Waiting for a whole cluster here would make this machine miss its rack's turn.
       Predicate<Status> mayGoOn = byRack ? status -> true : ClusterCommand::canSpareOne;
       // An interrupted run may have left one process stopped.
-      cluster.await(operations, cluster.start(cluster.processes()), mayGoOn, RECOVERY_LIMIT);
+      cluster.await(operations, check.start(cluster, cluster.processes()), mayGoOn, RECOVERY_LIMIT);
       if (chosen.stream().anyMatch(LocalProcess::isNode)) {
         check.checkStates(cluster);
       }
@@ -108,7 +108,7 @@ final class ClusterCommand {
         }
         System.err.printf("Restarting %s (%d of %d)%n", group.getKey(), ++done, groups.size());
         LocalProcess.stop("TERM", group.getValue());
-        cluster.await(operations, cluster.start(group.getValue()), mayGoOn, RECOVERY_LIMIT);
+        cluster.await(operations, check.start(cluster, group.getValue()), mayGoOn, RECOVERY_LIMIT);
       }
       cluster.await(operations, List.of(), ClusterCommand::canSpareOne, RECOVERY_LIMIT);
       System.out.println("Restarted " + chosen.size() + " processes.");

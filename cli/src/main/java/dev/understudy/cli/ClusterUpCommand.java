@@ -120,19 +120,20 @@ final class ClusterUpCommand implements Callable<Integer> {
     Settings given = launch.tuning.settings();
     Tuning.timing(given);
     boolean existed = ClusterFile.existsIn(directory);
-    if (!existed && launch.service.hasOnlyClasspath()) {
-      throw new IllegalArgumentException(
-          "--classpath has no effect without --service, and the cluster would host the inbox");
+    if (!existed) {
+      launch.service.requireNoLoneClasspath();
     }
     try (LocalCluster cluster = new LocalCluster(directory, false, this::plan);
         Operations operations = cluster.operations()) {
-      if (existed && cluster.shouldAnswer() && cluster.changesService()) {
-        cluster.checkService(operations);
-        check.checkStatesIfServing(cluster, operations);
-      } else if (existed && cluster.shouldAnswer() && cluster.hasStoppedNode()) {
+      if (existed
+          && cluster.shouldAnswer()
+          && (cluster.changesService() || cluster.hasStoppedNode())) {
+        if (cluster.changesService()) {
+          cluster.checkService(operations);
+        }
         check.checkStatesIfServing(cluster, operations);
       }
-      List<LocalProcess> started = cluster.start(cluster.processes());
+      List<LocalProcess> started = check.start(cluster, cluster.processes());
       System.err.printf(
           "Started %d of %d processes; their logs are in %s%n",
           started.size(), cluster.processes().size(), cluster.root().resolve("logs"));

@@ -88,8 +88,8 @@ final class SimCommand implements Callable<Integer> {
     if (scenario != null && scenario.origin().isReal()) {
       service.defaultTo(scenario.origin().service());
     }
-    if (service.hasOnlyClasspath() && workload == null) {
-      throw new IllegalArgumentException("--classpath has no effect without --service");
+    if (workload == null) {
+      service.requireNoLoneClasspath();
     }
     Subject subject = subject();
     if (threads != null) {

@@ -117,6 +117,32 @@ class CheckServiceTest {
     assertEquals(started, Files.readString(cluster.directory.resolve("cluster.json")));
   }
 
+  @ParameterizedTest
+  @CsvSource({"--store=disk", "--store=memory", "--set=streams=1"})
+  void aNodeThatNobodyHasCheckedForRefusesToStart(String layout) throws Exception {
+    Object[] sound = version("", "KeyState", SOUND);
+    Object[] capping = version("", "KeyState", CAPPING);
+    cluster.up(sound[0], sound[1], layout).run("call", "add", "ann", 500).exits(0);
+    cluster.down();
+
+    cluster.starting(capping).refuses(1, "would drop writes to a stored state");
+
+    cluster.down();
+    assertEquals("50", cluster.up(sound).run("call", "add", "--", "ann", -450).exits(0));
+    cluster.down();
+    assertEquals("51", cluster.up(capping).run("call", "add", "ann", 1).exits(0));
+  }
+
+  @Test
+  void itsStatesOpenAllTheSameIfTheOperatorSaysSo() throws Exception {
+    Object[] capping = version("", "KeyState", CAPPING);
+    cluster.up(version("", "KeyState", SOUND)).run("call", "add", "ann", 500).exits(0);
+    cluster.down();
+    cluster.up(capping[1], "--skip-state-check").down();
+
+    assertEquals("1", cluster.up().run("call", "add", "bob", 1).exits(0));
+  }
+
   @Test
   void norIsASource() throws Exception {
     cluster.up(version("", "KeyState", SOUND)).run("call", "add", "ann", 500).exits(0);

@@ -7,23 +7,18 @@ import dev.understudy.process.support.Waiting;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.Service;
 import dev.understudy.service.call.CallPeek;
-import dev.understudy.service.rows.SystemGroups;
 import dev.understudy.service.schema.UpgradeRules;
 import dev.understudy.state.archive.ChangesSinceSave;
 import dev.understudy.state.machine.CheckStates;
 import dev.understudy.state.machine.RestoreStep.Standing;
 import dev.understudy.state.saved.HeapRows;
-import dev.understudy.state.saved.KeyMachine;
+import dev.understudy.state.saved.SavedStateFinder;
 import dev.understudy.state.saved.Saving;
 import dev.understudy.state.work.Invocation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -122,7 +117,6 @@ public final class StoredStates {
   private static final class OfPartition {
     private final int partition;
     private final Judge judge;
-    private final Map<byte[], byte[]> heapRows = new TreeMap<>(Arrays::compare);
     private final List<String> owners = new ArrayList<>();
     private final List<byte[]> states = new ArrayList<>();
     private long batchBytes;
@@ -134,22 +128,15 @@ public final class StoredStates {
     }
 
     long check(Rows rows) throws IOException {
-      rows.readInto(this::take);
-      HeapRows.Saved heap = HeapRows.read(heapRows::get);
+      SavedStateFinder finder =
+          new SavedStateFinder((key, state) -> add("the key " + Json.escaped(key), state));
+      rows.readInto(finder::take);
+      HeapRows.Saved heap = finder.heapState();
       if (heap != null) {
         add("partition " + partition, heap.state());
       }
       judgeBatch();
       return count;
-    }
-
-    private void take(byte[] group, byte[] key, byte[] value) {
-      if (Arrays.equals(group, SystemGroups.heapState())) {
-        heapRows.put(key, value);
-      } else if (SystemGroups.spaceOf(group) == SystemGroups.Space.SAVED_STATE) {
-        String owner = Objects.requireNonNull(SystemGroups.parse(group)).key();
-        add("the key " + Json.escaped(owner), KeyMachine.stateIn(value));
-      }
     }
 
     private void add(String owner, byte[] state) {

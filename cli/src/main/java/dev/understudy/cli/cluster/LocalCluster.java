@@ -43,6 +43,7 @@ public final class LocalCluster implements AutoCloseable {
   private ClusterFile file;
   private @Nullable Commands commands;
   private boolean closed;
+  private boolean skipsStateCheck;
 
   /** Decides what the cluster should be, while the directory is locked. */
   public interface Plan {
@@ -165,6 +166,11 @@ public final class LocalCluster implements AutoCloseable {
     return file.launch().serviceOptions();
   }
 
+  /** Spares the nodes that start from now on a check of their own stored states. */
+  public synchronized void skipStateCheck() {
+    skipsStateCheck = true;
+  }
+
   /** Starts those that are down, and returns them. If a port is taken, it starts none. */
   public synchronized List<LocalProcess> start(Collection<LocalProcess> wanted) throws IOException {
     LocalProcess.finishStops(wanted);
@@ -190,6 +196,9 @@ public final class LocalCluster implements AutoCloseable {
       if (file.launch().recordMb() > 0) {
         command.add("--record=" + root.resolve("logs"));
         command.add("--record-mb=" + file.launch().recordMb());
+      }
+      if (process.isNode() && skipsStateCheck) {
+        command.add("--skip-state-check");
       }
       if (tethered) {
         command.add("--tethered");

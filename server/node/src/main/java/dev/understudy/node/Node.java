@@ -22,6 +22,7 @@ import dev.understudy.node.replica.due.DueQueue;
 import dev.understudy.node.replica.protocol.Replica;
 import dev.understudy.node.session.ManagerSession;
 import dev.understudy.node.session.Managers;
+import dev.understudy.node.session.StartCheck;
 import dev.understudy.node.session.StartNotice;
 import dev.understudy.node.session.StoredLevel;
 import dev.understudy.node.standby.Mirrors;
@@ -117,7 +118,14 @@ public final class Node {
               diskStore,
               Converter::new,
               observer,
-              state -> running = new Running(switchboard, log, state));
+              state ->
+                  StartCheck.run(
+                      env,
+                      log,
+                      state,
+                      service,
+                      options.startCheck(),
+                      () -> running = new Running(switchboard, log, state)));
         });
   }
 

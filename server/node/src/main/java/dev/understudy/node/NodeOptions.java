@@ -2,6 +2,7 @@ package dev.understudy.node;
 
 import dev.understudy.env.Address;
 import dev.understudy.log.LogSettings;
+import dev.understudy.node.session.StartCheck;
 import dev.understudy.protocol.Rack;
 import dev.understudy.state.StateSettings;
 import java.util.List;
@@ -21,4 +22,17 @@ public record NodeOptions(
     List<Address> managers,
     Timing timing,
     LogSettings log,
-    StateSettings state) {}
+    StateSettings state,
+    StartCheck.Policy startCheck) {
+  public NodeOptions(
+      int node,
+      int loops,
+      Rack rack,
+      Address address,
+      List<Address> managers,
+      Timing timing,
+      LogSettings log,
+      StateSettings state) {
+    this(node, loops, rack, address, managers, timing, log, state, StartCheck.Policy.IGNORE);
+  }
+}

@@ -6,6 +6,7 @@ import dev.understudy.env.Pacing;
 import dev.understudy.env.Rights;
 import dev.understudy.log.NodeLog;
 import dev.understudy.node.NodeOptions;
+import dev.understudy.node.session.StartCheck;
 import dev.understudy.process.options.ServiceOptions;
 import dev.understudy.process.options.StoreKind;
 import dev.understudy.process.recording.Program;
@@ -67,6 +68,12 @@ public final class NodeCommand implements Callable<Integer> {
       description = "Where a service's state lives. Default: disk.")
   private @Nullable StoreKind store;
 
+  @Option(
+      names = "--skip-state-check",
+      description =
+          "Start with a new jar or release without checking the stored states, as when `check-service` has passed.")
+  private boolean skipsStateCheck;
+
   @Option(names = "--sharers", hidden = true, description = "Nodes that run on the same cores.")
   private int sharers = 1;
 
@@ -111,7 +118,8 @@ public final class NodeCommand implements Callable<Integer> {
                         server.managers(),
                         Tuning.timing(settings),
                         memory.fit(Tuning.log(settings)),
-                        state))
+                        state,
+                        skipsStateCheck ? StartCheck.Policy.TRUST : StartCheck.Policy.CHECK))
             .toList();
     String name = NodeIds.processName(id);
     long turnGapNanos = settings.number("turn_gap", Pacing.DEFAULT_LONGEST_GAP_NANOS);

@@ -56,8 +56,11 @@ public final class ServiceOptions {
     return className == null || className.equals(StoredInbox.class.getName());
   }
 
-  public boolean hasOnlyClasspath() {
-    return className == null && !classpath.isEmpty();
+  /** For a command that may take the class from a file, and so knows only late. */
+  public void requireNoLoneClasspath() {
+    if (className == null && !classpath.isEmpty()) {
+      throw new IllegalArgumentException("--classpath has no effect without --service");
+    }
   }
 
   /** Names the class, unless an option has. */
