@@ -70,12 +70,24 @@ public final class Slots<T> {
   public final class Queue {
     private int first = NONE;
     private int last = NONE;
+    private int size;
 
     public boolean isEmpty() {
       return first == NONE;
     }
 
+    public int size() {
+      return size;
+    }
+
+    public void clear() {
+      while (!isEmpty()) {
+        removeOldest();
+      }
+    }
+
     public void add(T item) {
+      size++;
       int number = Slots.this.add(item);
       links[number] = NONE;
       if (first == NONE) {
@@ -118,6 +130,7 @@ public final class Slots<T> {
     }
 
     private T removeAfter(int before) {
+      size--;
       int number = before == NONE ? first : links[before];
       if (before == NONE) {
         first = links[number];

@@ -147,15 +147,22 @@ public class KeyStateTest {
   }
 
   @Test
-  void anInstanceIsCachedUntilOthersNeedItsRoom() {
+  void aSmallStateIsLoadedForEachCall() {
     rig.call("append", 0L, "a");
+    assertEquals(List.of(1, 1), List.of(rig.call("reads", 0L), rig.call("reads", 0L)));
+  }
+
+  @Test
+  void anInstanceIsCachedUntilOthersNeedItsRoom() {
+    String large = "a".repeat(3000);
+    rig.call("append", 0L, large);
     assertEquals(List.of(1, 2), List.of(rig.call("reads", 0L), rig.call("reads", 0L)));
     for (long key = 1; key <= 20; key++) {
       rig.call("append", key, "a".repeat(10_000));
     }
 
     assertEquals(1, rig.call("reads", 0L));
-    assertEquals("a", rig.call("text", 0L));
+    assertEquals(large, rig.call("text", 0L));
   }
 
   @Test

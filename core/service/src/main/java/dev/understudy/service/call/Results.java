@@ -1,7 +1,6 @@
 package dev.understudy.service.call;
 
 import dev.understudy.api.ServiceException;
-import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.service.Misuse;
@@ -9,7 +8,6 @@ import dev.understudy.service.encoding.Scalars;
 import dev.understudy.service.encoding.Strings;
 import dev.understudy.service.schema.Shape;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** The encoding of what a method returned or threw. */
 public final class Results {
@@ -20,9 +18,7 @@ public final class Results {
   private Results() {}
 
   /** Starts a result, which the returned value should follow. */
-  static Encoder returned(@Nullable Encoder used) {
-    Encoder out = used == null ? new Encoder(64, Write.MAX_COMMAND_BYTES) : used;
-    out.clear();
+  static Encoder returned(Encoder out) {
     return out.putByte(RETURNED);
   }
 

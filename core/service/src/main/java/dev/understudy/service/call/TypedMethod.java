@@ -10,6 +10,7 @@ import dev.understudy.service.CutShort;
 import dev.understudy.service.Misuse;
 import dev.understudy.service.encoding.JavaType;
 import dev.understudy.service.encoding.JavaTypes;
+import dev.understudy.service.encoding.SpareRoom;
 import dev.understudy.service.schema.Field;
 import dev.understudy.service.schema.RowGuard;
 import dev.understudy.service.schema.Signature;
@@ -25,11 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One method of a service's interface, with the encoding of its Java arguments and result. */
 public final class TypedMethod {
-  private static final int KEPT_RESULT_ROOM_BYTES = 64 << 10;
-
-  /** Is empty while a result is encoded, so that one that fails or nests leaves nothing behind. */
-  private static final ThreadLocal<@Nullable Encoder[]> SPARE_ROOM =
-      ThreadLocal.withInitial(() -> new Encoder[1]);
+  private static final SpareRoom RESULT_ROOM =
+      new SpareRoom(dev.understudy.protocol.Write.MAX_COMMAND_BYTES);
 
   private final Method method;
   private final Signature signature;
@@ -224,9 +222,7 @@ public final class TypedMethod {
   }
 
   private byte[] encodeResult(@Nullable Object value) {
-    @Nullable Encoder[] spare = SPARE_ROOM.get();
-    Encoder out = Results.returned(spare[0]);
-    spare[0] = null;
+    Encoder out = Results.returned(RESULT_ROOM.take());
     try {
       result.writer().write(value, out);
     } catch (BufferOverflowException overlong) {
@@ -234,9 +230,9 @@ public final class TypedMethod {
     } catch (IllegalArgumentException bad) {
       throw Misuse.inResult(bad);
     }
-    spare[0] = out.array().length > KEPT_RESULT_ROOM_BYTES ? null : out;
+
     return out.length() > dev.understudy.protocol.Write.MAX_COMMAND_BYTES
         ? DroppedResults.OVERLONG
-        : out.toBytes();
+        : RESULT_ROOM.finish(out);
   }
 }

@@ -16,6 +16,8 @@ public record JavaType(Shape shape, Writer writer, Reader reader, @Nullable Obje
   public static final JavaType VOID =
       new JavaType(Shape.VOID, (value, out) -> {}, in -> null, null);
 
+  private static final SpareRoom ROOM = new SpareRoom(Integer.MAX_VALUE);
+
   public interface Writer {
     void write(@Nullable Object value, Encoder out);
   }
@@ -38,9 +40,9 @@ public record JavaType(Shape shape, Writer writer, Reader reader, @Nullable Obje
   }
 
   public byte[] encode(@Nullable Object value) {
-    Encoder out = new Encoder(64);
+    Encoder out = ROOM.take();
     writer.write(value, out);
-    return out.toBytes();
+    return ROOM.finish(out);
   }
 
   public @Nullable Object decode(byte[] bytes) {

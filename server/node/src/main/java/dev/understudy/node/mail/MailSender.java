@@ -1,5 +1,6 @@
 package dev.understudy.node.mail;
 
+import dev.understudy.env.Slots;
 import dev.understudy.env.Timer;
 import dev.understudy.node.replica.due.PrimaryTerm;
 import dev.understudy.protocol.CallMessage.Status;
@@ -15,7 +16,6 @@ import dev.understudy.state.mail.Backlog;
 import dev.understudy.state.mail.OutboxTable;
 import dev.understudy.state.mail.Parcel;
 import dev.understudy.state.mail.Stamp;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,8 +42,8 @@ final class MailSender implements OutboxTable.Watcher {
   final PrimaryTerm primaryTerm;
 
   private final Map<Integer, OutStream> streams = new LinkedHashMap<>(0);
-  private final ArrayDeque<Awaited> uncommitted = new ArrayDeque<>(0);
-  private final ArrayDeque<Taken> unsettled = new ArrayDeque<>(0);
+  private final Slots<Awaited>.Queue uncommitted;
+  private final Slots<Taken>.Queue unsettled;
   private long runningIndex;
   private @Nullable Timer settling;
 
@@ -52,13 +52,15 @@ final class MailSender implements OutboxTable.Watcher {
 
   private boolean hasEnded;
 
-  private record Awaited(long index, OutStream stream) {}
+  record Awaited(long index, OutStream stream) {}
 
-  private record Taken(int target, Stamp parcel, long targetIndex, int bytes) {}
+  record Taken(int target, Stamp parcel, long targetIndex, int bytes) {}
 
   MailSender(PostOffice office, PrimaryTerm primaryTerm) {
     this.office = office;
     this.primaryTerm = primaryTerm;
+    uncommitted = office.awaited.new Queue();
+    unsettled = office.taken.new Queue();
     survey = primaryTerm.hasRested() ? null : survey;
   }
 
@@ -119,8 +121,8 @@ final class MailSender implements OutboxTable.Watcher {
     if (survey != null && primaryTerm.isServing()) {
       survey.start();
     }
-    while (!uncommitted.isEmpty() && uncommitted.element().index <= index) {
-      uncommitted.remove().stream.advance();
+    while (!uncommitted.isEmpty() && uncommitted.oldest().index <= index) {
+      uncommitted.removeOldest().stream.advance();
     }
   }
 
@@ -154,7 +156,7 @@ final class MailSender implements OutboxTable.Watcher {
       for (int count = 0, bytes = 0;
           count < MOST_SETTLED && bytes < ENOUGH_SETTLED_BYTES && !unsettled.isEmpty();
           count++) {
-        Taken next = unsettled.remove();
+        Taken next = unsettled.removeOldest();
         bytes += next.bytes;
         byTarget.computeIfAbsent(next.target, unused -> new ArrayList<>()).add(next);
       }
@@ -187,6 +189,8 @@ final class MailSender implements OutboxTable.Watcher {
     hasEnded = true;
     streams.values().forEach(OutStream::close);
     streams.clear();
+    uncommitted.clear();
+    unsettled.clear();
     if (settling != null) {
       settling.cancel();
     }

@@ -2,6 +2,7 @@ package dev.understudy.node.mail;
 
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
+import dev.understudy.env.Slots;
 import dev.understudy.node.link.NodeClock;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.replica.Replicas;
@@ -37,6 +38,12 @@ public final class PostOffice {
   final Searches searches;
   final BlockedKeys blockedKeys;
   final Switchboard switchboard;
+
+  // The items of all partitions' queues, so that no partition is given references to new objects.
+  final Slots<MailSender.Awaited> awaited = new Slots<>();
+  final Slots<MailSender.Taken> taken = new Slots<>();
+  final Slots<Recipient.Arrival> arrivals = new Slots<>();
+  final Slots<Recipient.Logged> logged = new Slots<>();
 
   /** Counts repeats too. */
   long delivered;

@@ -1,5 +1,6 @@
 package dev.understudy.node.mail;
 
+import dev.understudy.env.Slots;
 import dev.understudy.node.replica.due.PrimaryTerm;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
@@ -7,7 +8,6 @@ import dev.understudy.protocol.wire.Levels;
 import dev.understudy.state.machine.Deliver;
 import dev.understudy.state.mail.Parcel;
 import dev.understudy.state.mail.Stamp;
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,13 +25,13 @@ final class Recipient {
   private final PrimaryTerm primaryTerm;
   private final JamFeeders feeders;
   private final Map<Integer, Arrival> bySource = new LinkedHashMap<>(0);
-  private final ArrayDeque<Arrival> unlogged = new ArrayDeque<>(0);
-  private final ArrayDeque<Logged> running = new ArrayDeque<>(0);
-  private final ArrayDeque<Logged> uncommitted = new ArrayDeque<>(0);
+  private final Slots<Arrival>.Queue unlogged;
+  private final Slots<Logged>.Queue running;
+  private final Slots<Logged>.Queue uncommitted;
   private boolean awaitsTurn;
 
   /** One message. Once it has run, the index is that of the entry with its outcome. */
-  private static final class Logged {
+  static final class Logged {
     final Arrival arrival;
     final byte[] key;
 
@@ -52,6 +52,9 @@ final class Recipient {
     this.feeders = feeders;
     this.office = office;
     this.primaryTerm = primaryTerm;
+    unlogged = office.arrivals.new Queue();
+    running = office.logged.new Queue();
+    uncommitted = office.logged.new Queue();
   }
 
   /** While a source's batch is under way, another is only that one again, or can wait. */
@@ -97,20 +100,20 @@ final class Recipient {
   private void onTurn() {
     awaitsTurn = false;
     for (int logged = 0; canLog() && primaryTerm.mayLogAfter(logged); logged++) {
-      Arrival next = unlogged.element();
+      Arrival next = unlogged.oldest();
       next.logNext();
       if (next.isLogged()) {
-        unlogged.remove();
+        unlogged.removeOldest();
       }
     }
     primaryTerm.awaitTheState();
   }
 
   void onOutcome(Entry own, long index) {
-    if (running.isEmpty() || running.element().index != own.index()) {
+    if (running.isEmpty() || running.oldest().index != own.index()) {
       return;
     }
-    Logged ran = running.remove();
+    Logged ran = running.removeOldest();
     ran.index = index;
     uncommitted.add(ran);
     Arrival arrival = ran.arrival;
@@ -118,7 +121,9 @@ final class Recipient {
       // Those behind it find that it is missing, and do nothing.
       office.env.reached("a message is refused");
       arrival.wasRefused = true;
-      unlogged.remove(arrival);
+      if (unlogged.anyMatch(arrival::equals)) {
+        unlogged.remove(arrival);
+      }
     } else if (!arrival.wasRefused) {
       arrival.messagesRun++;
       feeders.onDelivered(arrival.batch.source(), ran.key, arrival.back);
@@ -127,8 +132,8 @@ final class Recipient {
   }
 
   void onApplied(long index) {
-    while (!uncommitted.isEmpty() && uncommitted.element().index <= index) {
-      Arrival arrival = uncommitted.remove().arrival;
+    while (!uncommitted.isEmpty() && uncommitted.oldest().index <= index) {
+      Arrival arrival = uncommitted.removeOldest().arrival;
       office.delivered++;
       if (--arrival.underWay == 0 && (arrival.wasRefused || arrival.isLogged())) {
         bySource.remove(arrival.batch.source());
@@ -152,7 +157,7 @@ final class Recipient {
     uncommitted.clear();
   }
 
-  private final class Arrival {
+  final class Arrival {
     final MailMessage.Batch batch;
     final int weight;
     final boolean freesRoom;

@@ -5,6 +5,7 @@ import dev.understudy.env.Slots;
 import dev.understudy.protocol.Entry;
 import dev.understudy.service.ClassReloads;
 import dev.understudy.state.engine.Host;
+import dev.understudy.state.saved.CheckedStates;
 import dev.understudy.state.work.Turns;
 import dev.understudy.state.work.WorkQueue;
 import java.util.ArrayList;
@@ -58,6 +59,7 @@ public final class CallHost {
   final Slots<CallToWrite> lastQueuedWrites = new Slots<>();
 
   final StagedRuns stagedRuns;
+  final CheckedStates checkedStates = new CheckedStates();
 
   /** Only the worker changes it. */
   final Slots<Entry> pendingEntries = new Slots<>();

@@ -217,7 +217,7 @@ final class Instance {
       return new HeapMachine(versions, store, CallRows::new);
     }
     return service.hasKeyState()
-        ? new KeyMachine(service, store, CallRows::new, this::partitionsInUse)
+        ? new KeyMachine(service, store, CallRows::new, this::partitionsInUse, shared.checkedStates)
         : service.open(store);
   }
 

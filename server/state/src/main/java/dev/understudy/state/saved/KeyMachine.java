@@ -17,7 +17,10 @@ import java.util.Map;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** One partition of a {@code KeyState} service: a row for each key, and the latest instances. */
+/**
+ * One partition of a {@code KeyState} service: a row for each key, and the latest instances of
+ * large ones.
+ */
 public final class KeyMachine implements StateMachine {
   private static final int MAX_STATE_BYTES = 1 << 20;
 
@@ -27,6 +30,11 @@ public final class KeyMachine implements StateMachine {
   /** What all partitions in use on a worker share, if they are many. */
   private static final int WORKER_CACHE_BYTES = 80 * CACHE_BYTES;
 
+  /**
+   * A smaller state is loaded in less time than the collector spends on an instance that is kept.
+   */
+  private static final int LEAST_CACHED_BYTES = 2 << 10;
+
   private static final int INSTANCE_BYTES = 64;
   private static final byte FORMAT = 1;
   private static final byte[] ROW = {};
@@ -35,6 +43,7 @@ public final class KeyMachine implements StateMachine {
   private final GuardedStore store;
   private final Groups groups;
   private final IntSupplier partitionsInUse;
+  private final CheckedStates checked;
 
   /** By group, the least recently used first. */
   private final Map<ByteBuffer, Loaded> cache = new LinkedHashMap<>(0, 0.75f, true);
@@ -46,17 +55,21 @@ public final class KeyMachine implements StateMachine {
    * A key's instance, which has never saved.
    *
    * @param row null if the key has none
-   * @param isChecked whether this code has written that row, and so is known to keep all of it
    */
-  private record Loaded(
-      byte[] group, StateMachine instance, byte @Nullable [] row, boolean isChecked) {
+  private record Loaded(byte[] group, StateMachine instance, byte @Nullable [] row) {
     int weightBytes() {
       return INSTANCE_BYTES + group.length + (row == null ? 0 : row.length);
     }
   }
 
   /** It must not be used after one of its methods has thrown. */
-  public KeyMachine(Service code, GuardedStore store, Groups groups, IntSupplier partitionsInUse) {
+  public KeyMachine(
+      Service code,
+      GuardedStore store,
+      Groups groups,
+      IntSupplier partitionsInUse,
+      CheckedStates checked) {
+    this.checked = checked;
     this.partitionsInUse = partitionsInUse;
     this.code = code;
     this.store = store;
@@ -72,21 +85,20 @@ public final class KeyMachine implements StateMachine {
   @Override
   public byte[] write(byte[] command, long wallMillis, long seed) {
     Loaded before = loadFor(command);
-    if (before.row != null && !before.isChecked) {
+    if (before.row != null && !checked.take(before.row)) {
       Saving.requireStoredIsKept(stateIn(before.row), code.open(store));
     }
     int erasures = store.erasures();
     byte[] result = before.instance.write(command, wallMillis, seed);
     if (store.erasures() != erasures) {
-      remember(new Loaded(before.group, code.open(store), null, true));
+      forget(before.group);
       return result;
     }
     byte[] saved = Saving.save(before.instance);
     byte[] row = rowOf(saved);
-    StateMachine next = code.open(store);
     if (row != null) {
-      Saving.requireWrittenIsKept(saved, next);
-      next = Saving.load(saved, code.open(store));
+      Saving.requireWrittenIsKept(saved, code.open(store));
+      checked.add(row);
     }
     if (!Arrays.equals(row, before.row)) {
       Rows rows = groups.rows(before.group);
@@ -96,7 +108,11 @@ public final class KeyMachine implements StateMachine {
         rows.put(ROW, row);
       }
     }
-    remember(new Loaded(before.group, next, row, true));
+    if (isWorthKeeping(row)) {
+      remember(new Loaded(before.group, Saving.load(saved, code.open(store)), row));
+    } else {
+      forget(before.group);
+    }
     return result;
   }
 
@@ -107,7 +123,7 @@ public final class KeyMachine implements StateMachine {
 
   private Loaded loadFor(byte[] command) {
     byte[] group = SystemGroups.keyState(code.keyOf(command, 0, command.length));
-    Loaded known = cache.get(ByteBuffer.wrap(group));
+    Loaded known = cache.isEmpty() ? null : cache.get(ByteBuffer.wrap(group));
     if (known != null) {
       return known;
     } else if (group.length > RowLimits.MAX_KEY_BYTES) {
@@ -115,10 +131,20 @@ public final class KeyMachine implements StateMachine {
     }
     byte[] row = groups.rows(group).get(ROW);
     StateMachine fresh = code.open(store);
-    Loaded loaded =
-        new Loaded(group, row == null ? fresh : Saving.load(stateIn(row), fresh), row, false);
-    remember(loaded);
+    Loaded loaded = new Loaded(group, row == null ? fresh : Saving.load(stateIn(row), fresh), row);
+    if (isWorthKeeping(row)) {
+      remember(loaded);
+    }
     return loaded;
+  }
+
+  private static boolean isWorthKeeping(byte @Nullable [] row) {
+    return row != null && row.length >= LEAST_CACHED_BYTES;
+  }
+
+  private void forget(byte[] group) {
+    Loaded removed = cache.isEmpty() ? null : cache.remove(ByteBuffer.wrap(group));
+    cachedBytes -= removed == null ? 0 : removed.weightBytes();
   }
 
   private byte @Nullable [] rowOf(byte[] saved) {
