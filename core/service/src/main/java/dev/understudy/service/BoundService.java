@@ -14,6 +14,7 @@ import dev.understudy.service.call.CommandHeader;
 import dev.understudy.service.call.Contract;
 import dev.understudy.service.call.TypedMethod;
 import dev.understudy.service.encoding.JavaType;
+import dev.understudy.service.encoding.SpareRoom;
 import dev.understudy.service.rows.KeyedStore;
 import dev.understudy.service.saved.StateCheck;
 import dev.understudy.service.saved.StateCodec;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A class and its annotated interface, as a byte-level service. See {@link Services#bind}. */
 public final class BoundService implements Service {
+  /** What a usual write adds to a saved state, at most. */
+  private static final int GROWTH_BYTES = 384;
+
   private final Class<?> implementation;
   private final Contract contract;
   private final ServiceFactory factory;
@@ -192,13 +196,16 @@ public final class BoundService implements Service {
   private final class Machine implements StateMachine {
     private final @Nullable WriteContext context;
     private final RowGuard guard = new RowGuard();
+    private final Store store;
     private final Supplier<Object> instances;
     private Object instance;
     private ServiceFactory.Rules rules = ServiceFactory.Rules.PRESENT;
+    private int loadedBytes;
     private boolean isLoadedInPart;
     private boolean hasErased;
 
     Machine(Store store, Runnable onContextUsed) {
+      this.store = store;
       WriteContext offered =
           new WriteContext(onContextUsed, () -> ((KeyedStore) store).readMillis());
       Eraser eraser =
@@ -275,7 +282,11 @@ public final class BoundService implements Service {
       }
       try (ContextLoader unused = inOwnContext()) {
         byte[] result =
-            method.run(instance, command, rules == ServiceFactory.Rules.PRESENT ? guard : null);
+            method.run(
+                instance,
+                command,
+                rules == ServiceFactory.Rules.PRESENT ? guard : null,
+                store instanceof KeyedStore keyed ? keyed.room() : new SpareRoom());
         commandHeader.requireReadable(result);
         return result;
       } finally {
@@ -293,9 +304,8 @@ public final class BoundService implements Service {
       }
       try (ContextLoader unused = inOwnContext()) {
         return stateCodec.encode(
-            instance instanceof KeyState<?> ofKey
-                ? ofKey.save()
-                : ((HeapState<?>) instance).save());
+            instance instanceof KeyState<?> ofKey ? ofKey.save() : ((HeapState<?>) instance).save(),
+            loadedBytes + GROWTH_BYTES);
       }
     }
 
@@ -305,6 +315,7 @@ public final class BoundService implements Service {
       if (stateCodec == null) {
         return;
       }
+      loadedBytes = saved.length;
       try (ContextLoader unused = inOwnContext()) {
         if (instance instanceof KeyState<?> ofKey) {
           isLoadedInPart = stateCodec.hasLaterFields(saved);

@@ -26,8 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One method of a service's interface, with the encoding of its Java arguments and result. */
 public final class TypedMethod {
-  private static final SpareRoom RESULT_ROOM =
-      new SpareRoom(dev.understudy.protocol.Write.MAX_COMMAND_BYTES);
 
   private final Method method;
   private final Signature signature;
@@ -206,11 +204,11 @@ public final class TypedMethod {
    *
    * @param guard null for a call that an earlier release has logged
    */
-  public byte[] run(Object instance, Decoder in, @Nullable RowGuard guard) {
+  public byte[] run(Object instance, Decoder in, @Nullable RowGuard guard, SpareRoom room) {
     try {
       int end = in.position() + in.remaining();
       Object value = invoker.invoke(instance, JavaType.readFields(parameters, in, end));
-      return encodeResult(value);
+      return encodeResult(value, room);
     } catch (Error fatal) {
       throw fatal;
     } catch (Throwable thrown) {
@@ -221,18 +219,20 @@ public final class TypedMethod {
     }
   }
 
-  private byte[] encodeResult(@Nullable Object value) {
-    Encoder out = Results.returned(RESULT_ROOM.take());
+  private byte[] encodeResult(@Nullable Object value, SpareRoom room) {
+    Encoder out = Results.returned(room.take());
     try {
       result.writer().write(value, out);
     } catch (BufferOverflowException overlong) {
       return DroppedResults.OVERLONG;
     } catch (IllegalArgumentException bad) {
       throw Misuse.inResult(bad);
+    } finally {
+      room.giveBack(out);
     }
 
     return out.length() > dev.understudy.protocol.Write.MAX_COMMAND_BYTES
         ? DroppedResults.OVERLONG
-        : RESULT_ROOM.finish(out);
+        : out.toBytes();
   }
 }

@@ -16,8 +16,6 @@ public record JavaType(Shape shape, Writer writer, Reader reader, @Nullable Obje
   public static final JavaType VOID =
       new JavaType(Shape.VOID, (value, out) -> {}, in -> null, null);
 
-  private static final SpareRoom ROOM = new SpareRoom(Integer.MAX_VALUE);
-
   public interface Writer {
     void write(@Nullable Object value, Encoder out);
   }
@@ -40,9 +38,13 @@ public record JavaType(Shape shape, Writer writer, Reader reader, @Nullable Obje
   }
 
   public byte[] encode(@Nullable Object value) {
-    Encoder out = ROOM.take();
+    return encode(value, 64);
+  }
+
+  public byte[] encode(@Nullable Object value, int likelyBytes) {
+    Encoder out = new Encoder(likelyBytes);
     writer.write(value, out);
-    return ROOM.finish(out);
+    return out.toBytes();
   }
 
   public @Nullable Object decode(byte[] bytes) {

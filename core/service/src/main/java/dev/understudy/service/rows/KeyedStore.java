@@ -2,6 +2,7 @@ package dev.understudy.service.rows;
 
 import dev.understudy.api.Rows;
 import dev.understudy.api.Store;
+import dev.understudy.service.encoding.SpareRoom;
 import dev.understudy.service.events.EventWriter;
 
 /**
@@ -14,6 +15,11 @@ public interface KeyedStore extends Store, SystemRows {
 
   /** The cluster's wall time when the running read was taken. */
   long readMillis();
+
+  /** Where the running call puts its result together. */
+  default SpareRoom room() {
+    return new SpareRoom();
+  }
 
   /** Has the running write send the command of a call to that call's key. */
   void send(byte[] to, byte[] call);

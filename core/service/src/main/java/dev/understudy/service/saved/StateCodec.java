@@ -31,6 +31,11 @@ public final class StateCodec {
     return type.encode(state);
   }
 
+  /** The same, with room from the start for what it probably takes. */
+  public byte[] encode(@Nullable Object state, int likelyBytes) {
+    return type.encode(state, likelyBytes);
+  }
+
   public @Nullable Object decode(byte[] bytes) {
     return type.decode(bytes);
   }

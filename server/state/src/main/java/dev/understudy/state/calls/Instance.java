@@ -12,6 +12,7 @@ import dev.understudy.service.VersionGap;
 import dev.understudy.service.Versions;
 import dev.understudy.service.call.CallPeek;
 import dev.understudy.service.call.DroppedResults;
+import dev.understudy.service.encoding.SpareRoom;
 import dev.understudy.service.erasure.Erasure;
 import dev.understudy.service.erasure.KeyRows;
 import dev.understudy.service.schema.Schema;
@@ -228,6 +229,11 @@ final class Instance {
     }
 
     @Override
+    public SpareRoom room() {
+      return seat.room;
+    }
+
+    @Override
     public boolean isSuperseded() {
       return shared.host.events().lineage().isSuperseded(NamedService.versionOf(service));
     }
@@ -280,6 +286,7 @@ final class Instance {
    */
   static final class Seat {
     @Nullable RowCall call;
+    final SpareRoom room = new SpareRoom();
   }
 
   /** A handle on one group, which a service may keep from call to call. */

@@ -5,6 +5,7 @@ import dev.understudy.api.Store;
 import dev.understudy.api.Text;
 import dev.understudy.service.Misuse;
 import dev.understudy.service.encoding.Names;
+import dev.understudy.service.encoding.SpareRoom;
 import dev.understudy.service.rows.KeyedStore;
 import dev.understudy.service.rows.RowLimits;
 import java.util.Arrays;
@@ -25,6 +26,8 @@ public final class GuardedStore implements KeyedStore {
     long readMillis();
 
     boolean isSuperseded();
+
+    SpareRoom room();
 
     long undisputedMillis(long wallMillis);
 
@@ -96,6 +99,11 @@ public final class GuardedStore implements KeyedStore {
   @Override
   public long readMillis() {
     return running().readMillis();
+  }
+
+  @Override
+  public SpareRoom room() {
+    return running == null ? new SpareRoom() : running.room();
   }
 
   @Override

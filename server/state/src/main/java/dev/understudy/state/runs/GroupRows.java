@@ -71,7 +71,7 @@ final class GroupRows implements Rows, RowCache.Group {
   /** From now on the cache hears of the partition's changes. */
   private RowCache cacheForLearning() {
     if (layers.cacheOwner == 0) {
-      layers.cacheOwner = layers.worker.cacheOwners.incrementAndGet();
+      layers.cacheOwner = cache().newOwner();
     }
     return cache();
   }

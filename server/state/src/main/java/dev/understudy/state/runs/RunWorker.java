@@ -18,7 +18,6 @@ import dev.understudy.state.work.WorkQueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * One thread that runs calls and applies entries for its share of the partitions, with a cache and
@@ -44,9 +43,6 @@ public final class RunWorker implements WorkQueue.Batches {
   final Backpressure behind;
   public final long tableSeed;
   public final CachedReader.Pool readers;
-
-  /** Counts {@link Layers#cacheOwner}s. A call that runs aside may take one too. */
-  final AtomicLong cacheOwners = new AtomicLong();
 
   /** When each {@link ColdRead} that has not ended began, oldest first. It is for the loop. */
   final ArrayDeque<Long> fetchingSince = new ArrayDeque<>();

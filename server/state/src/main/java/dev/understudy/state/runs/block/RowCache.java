@@ -33,6 +33,7 @@ public final class RowCache {
   private final KnownRows spare = new KnownRows(spareRoom);
   private final KnownRows known = new KnownRows(spareRoom);
   private final Item item = new Item();
+  private long owners;
 
   /** Whose rows are meant. */
   public interface Group {
@@ -65,6 +66,13 @@ public final class RowCache {
 
   RowCache(BlockCache ring) {
     this.ring = ring;
+  }
+
+  /** See {@link Group#owner}. */
+  public long newOwner() {
+    synchronized (ring) {
+      return ++owners;
+    }
   }
 
   /** The value, null if there is no such row, or {@link #UNKNOWN}. */
