@@ -2,7 +2,9 @@
 
 **Found by** a tester's recorded history. Of three nodes, one is cut off from a second, from the leading manager and from the client. The third is paused. Calls waited 26 s, until the faults ended, though the client reached every manager and an intact replica. No answer was wrong.
 
-**Cause,** by reading and by `status`. Each of the two running nodes could go on with a log keeper. The primary asks first, through the managers that it still reaches, and the other is dropped. The managers know nothing of whom the clients reach.
+**Cause.** It was first read as a wrong choice between two nodes that could each go on with a log keeper. A sweep of 36 emulated runs over the time between the cut and the pause showed no such choice. Wherever the client's node was still a member, it went on, since only it had a waiting write.
+
+Calls waited only where the pause came at least 0.3 s after the cut. By then the client's node had been dropped, and the other two had committed writes without it. No choice of primary helps, so of the options below only the last does. The script pauses after 0.3 s, and passed four runs of four on f0b6ed9a with waits of under 11 s.
 
 **Not tried.**
 
@@ -12,4 +14,4 @@
 | Clients complain to the managers, who then move the role | Two groups of clients can want opposite things, and a dropped member has to catch up first. |
 | A manager or node passes a client's calls on to a primary that the client cannot reach | It removes the cause, and needs no change of roles. But it puts calls through the managers, so it needs a bound, and a rule for rights under TLS. |
 
-**Test.** `checks/bugs/history/node-beyond-a-cut-goes-on-alone`.
+**Tests.** `BeyondACutTest.callsAlsoGoOnIfItWasDroppedBeforeThePause`, which is marked, and `checks/bugs/history/node-beyond-a-cut-goes-on-alone`.
