@@ -55,7 +55,7 @@ The machines are virtual, their network runs through tunnels that use their core
    In the two cases that were traced it was the same node. It had been relieved, was given 3 and 8 streams back while it was as slow as before, and kept them for 5 and 11 s while its calls took 1 to 3 s.
    Both times it lost them only by being judged silent. The zone's failover likewise gave 29 streams to a node that was losing a third of its time, and relieved it after 5 s. *So move the slow ones' work, at once and for good.*
 2. **The typical write mostly waits for a core.** A third of the cores are idle, yet a loop is runnable and not running for a fifth of its time, and hosts take a seventh of everything. The bare path's p99 is 170 ms there, and in seconds without such a node the product's is about 250.
-3. **Most of the cost is for each turn, and not for each write.** From a quarter of the rate to the peak, a node's writes grow 2.7 times, its loop's time 1.3 times and its packets 1.2 times. Sending takes a quarter of the cores at any rate.
+3. **Most of the cost is for each turn, and not for each write.** From a quarter of the rate to the peak, a node's writes grow 2.7 times, its loop's time 1.3 times and its machine's TCP segments, the tunnel's included, 1.2 times. Sending takes a quarter of the cores at any rate.
 4. **At the peak the one loop is full,** running or waiting for a core for 88% of its time and losing most of the rest to the host, while a quarter of the cores idle. Its profile is flat.
    It spends 33 µs for each write that the node leads, and the workers 32. A quarter of the workers' time goes to warming memory, as 18,750 partitions fit in no cache.
 5. **The loads' clients are full at the peak too,** at 45,000 to 60,000 calls/s each, so the peak may be theirs in part. The longest waits there are of loads on slow hosts.
@@ -64,7 +64,7 @@ The machines are virtual, their network runs through tunnels that use their core
 
 ## The first try
 
-f0b6ed9af itself collapsed at the full rate, to 790,000 writes/s and waits of 88 s. Eight loops [span for good](bugs/waiting-reads-multiply.md), also once the load had gone, and more did so in the read-back, which missed 0.4% of the keys. No answer was wrong.
+f0b6ed9af itself collapsed at the full rate, to 790,000 writes/s and waits of 88 s. Eight loops [stayed busy for good](bugs/waiting-reads-multiply.md), also once the load had gone, and more did so in the read-back, which missed 0.4% of the keys. No answer was wrong.
 We first took the 2,900 reconfigurations of that minute for the cause. What showed the real one was nodes that led nothing, with a full loop and idle workers.
 
 The two runs took 187 core-hours.
