@@ -58,11 +58,12 @@ final class StreamCalls {
       return;
     }
     ReplicatedState state = primary.replica.state;
+    Runnable answer =
+        () -> then.accept(primary.equals(host.primaryOf(stream)) ? state.appliedIndex() : -1);
+    // A read may be answered in the middle of applying an entry.
     calls.asPrimary(
         readable,
-        index ->
-            then.accept(
-                index < 0 || !primary.equals(host.primaryOf(stream)) ? -1 : state.appliedIndex()));
+        index -> calls.parts.env().atEndOfTurn(index < 0 ? () -> then.accept(-1) : answer));
   }
 
   private int firstWhole(int stream, IntStream partitions) {

@@ -230,10 +230,13 @@ public final class ProcessObserver {
     public void onCommitted(Config config, long index, long entryTerm) {
       super.onCommitted(config, index, entryTerm);
       checks.onCommitted(config, index, entryTerm);
-      if (archive != null && config.stream() == null) {
+      if (archive != null) {
         long nanos = machine.trueNanos();
+        EntryId entry = new EntryId(entryTerm, index);
         machine.tell(
-            () -> archive.onCommitted(config.partition(), new EntryId(entryTerm, index), nanos));
+            config.stream() == null
+                ? () -> archive.onCommitted(config.partition(), entry, nanos)
+                : () -> archive.onStreamCommitted(config.partition(), entry, nanos));
       }
     }
 
@@ -259,7 +262,7 @@ public final class ProcessObserver {
       checks.onStreamApplied(stream, entry);
       if (archive != null) {
         long nanos = machine.trueNanos();
-        machine.tell(() -> archive.onStreamApplied(entry, nanos));
+        machine.tell(() -> archive.onStreamApplied(stream, entry, nanos));
       }
     }
 

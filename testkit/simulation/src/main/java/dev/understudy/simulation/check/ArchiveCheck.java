@@ -1,5 +1,6 @@
 package dev.understudy.simulation.check;
 
+import java.util.Iterator;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
@@ -32,8 +33,15 @@ public final class ArchiveCheck {
   private static final int MOST_SECONDS_BEHIND = 15;
 
   private final List<Followed> partitions = new ArrayList<>();
+  private final Map<Integer, OfStream> streams = new HashMap<>();
   private final Checkers checkers;
   private final Verdicts verdicts;
+
+  private static final class OfStream {
+    final Set<EntryId> applied = new HashSet<>();
+    final List<Entry> unsettled = new ArrayList<>();
+    EntryId committed = EntryId.START;
+  }
 
   private static final class Followed {
     final TreeMap<Long, Entry> archived = new TreeMap<>();
@@ -42,7 +50,6 @@ public final class ArchiveCheck {
     final Map<Long, Set<Long>> appliedTerms = new HashMap<>();
 
     final TreeMap<Long, EntryId> committedByNanos = new TreeMap<>();
-    final Set<EntryId> sectionEnds = new HashSet<>();
     final TreeSet<EntryId> writes =
         new TreeSet<>(Comparator.comparingLong(EntryId::index).thenComparingLong(EntryId::term));
 
@@ -70,12 +77,30 @@ public final class ArchiveCheck {
     partitions.get(partition).committedByNanos.put(nanos, entry);
   }
 
-  /** No write of a stream is answered before some replica has applied its entry. */
-  public void onStreamApplied(Entry entry, long nanos) {
-    for (Section section : entry.sections()) {
-      EntryId last = new EntryId(entry.term(), section.run().lastIndex());
-      if (partitions.get(section.partition()).sectionEnds.add(last)) {
-        onCommitted(section.partition(), last, nanos);
+  public void onStreamCommitted(int stream, EntryId entry, long nanos) {
+    OfStream of = streams.computeIfAbsent(stream, absent -> new OfStream());
+    of.committed = entry;
+    settle(of, nanos);
+  }
+
+  public void onStreamApplied(int stream, Entry entry, long nanos) {
+    OfStream of = streams.computeIfAbsent(stream, absent -> new OfStream());
+    if (of.applied.add(idOf(entry))) {
+      of.unsettled.add(entry);
+      settle(of, nanos);
+    }
+  }
+
+  /** A write is answered once its entry is both. A successor applies some before it may answer. */
+  private void settle(OfStream of, long nanos) {
+    for (Iterator<Entry> all = of.unsettled.iterator(); all.hasNext(); ) {
+      Entry entry = all.next();
+      if (entry.index() <= of.committed.index() && entry.term() <= of.committed.term()) {
+        all.remove();
+        for (Section section : entry.sections()) {
+          onCommitted(
+              section.partition(), new EntryId(entry.term(), section.run().lastIndex()), nanos);
+        }
       }
     }
   }
