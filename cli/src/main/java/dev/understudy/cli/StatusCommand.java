@@ -226,8 +226,8 @@ final class StatusCommand implements Callable<Integer> {
           status.copiesRunning(), status.copiesWaiting(), timeLeft(status.repairSeconds()));
       for (CopyStatus copy : status.copies().stream().limit(SHOWN).toList()) {
         System.out.printf(
-            "  partition %d to %s: %d of %d MB%s%n",
-            copy.partition(),
+            "  %s to %s: %d of %d MB%s%n",
+            copy.name().isEmpty() ? "partition " + copy.partition() : copy.name(),
             name(copy.to()),
             copy.receivedBytes() / 1_000_000,
             copy.totalBytes() / 1_000_000,

@@ -66,7 +66,7 @@ public final class Fleets {
         some(down, at -> node(lostRack + at * racks, racks, "down")),
         List.of(),
         some(down, Fleets::partition),
-        some(down, id -> new CopyStatus(id, 3, 165, id * 1_000_000L, 60_000_000, 60 - id)),
+        some(down, id -> new CopyStatus(id, 3, 165, id * 1_000_000L, 60_000_000, 60 - id, "")),
         List.of(new PartitionLoad(42, 12_345)),
         List.of(),
         some(Math.min(1, down), first -> "rack " + lostRack + " is down"),

@@ -1,9 +1,10 @@
 package dev.understudy.protocol;
 
+import java.util.function.IntUnaryOperator;
 import java.util.List;
 
 /**
- * How busy a partition is at its primary.
+ * How busy a partition or a stream is at its primary.
  *
  * @param workMicros what its calls take in a second
  */
@@ -13,12 +14,12 @@ public record PartitionLoad(
     this(partition, requestsPerSecond, List.of(), 0);
   }
 
-  /** Adds those of a node's hot keys that are in this partition. */
-  public PartitionLoad naming(List<KeyLoad> keys) {
+  /** Adds those of a node's hot keys whose partitions go by its number. */
+  public PartitionLoad naming(List<KeyLoad> keys, IntUnaryOperator numberOf) {
     return new PartitionLoad(
         partition,
         requestsPerSecond,
-        keys.stream().filter(key -> key.partition() == partition).toList(),
+        keys.stream().filter(key -> numberOf.applyAsInt(key.partition()) == partition).toList(),
         workMicros);
   }
 }

@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -62,9 +63,10 @@ class HotKeyTest {
     }
   }
 
-  @Test
-  void aHotKeyIsNamedWithItsRateWhileItIsHot() {
-    try (Story story = new Story(1)) {
+  @ParameterizedTest
+  @CsvSource({"memory, 0", "disk, 1"})
+  void aHotKeyIsNamedWithItsRateWhileItIsHot(String store, int streams) {
+    try (Story story = new Story(1, "settings.store", store, "settings.streams", streams)) {
       String hot = "\uD83D\uDD25".repeat(200);
       for (int call = 0; call < 2500; call++) {
         story.client.send("unread", hot);

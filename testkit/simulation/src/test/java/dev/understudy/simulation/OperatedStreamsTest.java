@@ -55,6 +55,22 @@ class OperatedStreamsTest {
   }
 
   @Test
+  void aNodeThatIsWrittenOffIsReplacedInEachOfItsStreams() {
+    try (Story story = story(4)) {
+      StoryOperator operator = new StoryOperator(story);
+      int gone = story.primary();
+      story.stop(gone, Machine::powerLoss);
+      story.run(ofSeconds(10));
+
+      operator.writeOff(gone);
+
+      operator.awaitStatus(status -> status.serving() == 60 && status.underReplicated() == 0);
+      assertTrue(story.configs().noneMatch(config -> config.names(gone)));
+      assertEquals(2L, story.client.append("after"));
+    }
+  }
+
+  @Test
   void recoveringOnePartitionSaysThatItsWholeStreamGoesWithIt() {
     try (Story story = story(3)) {
       StoryOperator operator = new StoryOperator(story);

@@ -96,16 +96,20 @@ final class TwoRegions implements Monitor, AutoCloseable {
       cluster.start();
     }
 
-    /** A count above 1 stays. In one world of three, one of the first two regions has none. */
+    /** A count above 1 stays. In one world of three, one of the first two regions has none. Every other world regroups them. */
     private Scenario drawStreams(Scenario drawn) {
       if (base.settings().count("streams", 0) > 1) {
         return drawn.with("settings.store", "disk");
       }
-      return world.seed() % 3 == 0 && zone == world.seed() / 3 % 2
-          ? drawn.with("settings.streams", 0)
-          : drawn
-              .with("settings.streams", 1 + random.nextInt(Math.min(partitions, 3)))
-              .with("settings.store", "disk");
+      Scenario laidOut =
+          world.seed() % 3 == 0 && zone == world.seed() / 3 % 2
+              ? drawn.with("settings.streams", 0)
+              : drawn
+                  .with("settings.streams", 1 + random.nextInt(Math.min(partitions, 3)))
+                  .with("settings.store", "disk");
+      return world.seed() % 2 == 0
+          ? laidOut.with("settings.regroup", 1 + random.nextInt(2)).with("settings.store", "disk")
+          : laidOut;
     }
 
     Machine add(String name) {

@@ -1,5 +1,6 @@
 package dev.understudy.manager.placement;
 
+import java.util.stream.IntStream;
 import dev.understudy.manager.index.NodeMap;
 import dev.understudy.manager.placement.Placement.Use;
 import dev.understudy.protocol.NodeIds;
@@ -194,20 +195,16 @@ final class Holdings {
     return copyset;
   }
 
-  int partitionsInFewerZonesThan(int zones) {
-    return sharingZones.spanningFewerThan(zones).mapToInt(this::sizeOf).sum();
+  IntStream partitionsInFewerZonesThan(int zones) {
+    return sharingZones.spanningFewerThan(zones).flatMapToInt(this::numbersIn);
   }
 
-  int partitionsInFewerRacksThan(int count) {
-    return sharingRacks.spanningFewerThan(count).mapToInt(this::sizeOf).sum();
+  IntStream partitionsInFewerRacksThan(int count) {
+    return sharingRacks.spanningFewerThan(count).flatMapToInt(this::numbersIn);
   }
 
-  private int sizeOf(Copyset copyset) {
-    int size = 0;
-    for (int partition = copyset.first; partition != END; partition = next[partition]) {
-      size++;
-    }
-    return size;
+  private IntStream numbersIn(Copyset copyset) {
+    return IntStream.iterate(copyset.first, number -> number != END, number -> next[number]);
   }
 
   private void noteCrowding(Copyset copyset) {

@@ -1,5 +1,6 @@
 package dev.understudy.manager.placement;
 
+import java.util.stream.IntStream;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.report.DiskUse;
@@ -81,13 +82,13 @@ public final class Placement {
     holdings.remove(partition);
   }
 
-  /** How many partitions have replicas that share a zone, though so many could keep them apart. */
-  public int sharingAZone(int zones) {
+  /** The numbers whose replicas share a zone, though so many could keep them apart. */
+  public IntStream sharingAZone(int zones) {
     return holdings.partitionsInFewerZonesThan(Math.min(zones, holdings.replicas));
   }
 
   /** The same for racks. */
-  public int sharingARack(int racks) {
+  public IntStream sharingARack(int racks) {
     return holdings.partitionsInFewerRacksThan(Math.min(racks, holdings.replicas));
   }
 

@@ -68,10 +68,11 @@ final class CopyView {
             copy.to(),
             progress.receivedBytes(),
             progress.totalBytes(),
-            progress.bytesPerSecond() <= 0 ? -1 : left / progress.bytesPerSecond());
+            progress.bytesPerSecond() <= 0 ? -1 : left / progress.bytesPerSecond(),
+            state.nameOf(copy.partition()));
       }
     }
-    return new CopyStatus(copy.partition(), copy.from(), copy.to(), 0, 0, -1);
+    return new CopyStatus(copy.partition(), copy.from(), copy.to(), 0, 0, -1, state.nameOf(copy.partition()));
   }
 
   /** Takes the waiting copies to be like the running ones, and to run as many at a time. */

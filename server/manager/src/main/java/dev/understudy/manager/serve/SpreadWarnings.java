@@ -1,5 +1,6 @@
 package dev.understudy.manager.serve;
 
+import java.util.function.IntUnaryOperator;
 import dev.understudy.manager.placement.Placement;
 import dev.understudy.protocol.Rack;
 import dev.understudy.raft.Raft;
@@ -45,10 +46,10 @@ final class SpreadWarnings {
   }
 
   /** Counts the partitions that are spread worse than the racks of those nodes allow. */
-  static List<String> ofPartitions(List<Rack> nodes, Placement placement) {
+  static List<String> ofPartitions(List<Rack> nodes, Placement placement, IntUnaryOperator sizeOf) {
     return Stream.of(
-            Map.entry("zone", placement.sharingAZone(count(nodes, Rack::zone).size())),
-            Map.entry("rack", placement.sharingARack(count(nodes, rack -> rack).size())))
+            Map.entry("zone", placement.sharingAZone(count(nodes, Rack::zone).size()).map(sizeOf).sum()),
+            Map.entry("rack", placement.sharingARack(count(nodes, rack -> rack).size()).map(sizeOf).sum()))
         .filter(sharing -> sharing.getValue() > 0)
         .map(
             sharing ->

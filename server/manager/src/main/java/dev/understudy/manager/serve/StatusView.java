@@ -1,5 +1,6 @@
 package dev.understudy.manager.serve;
 
+import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.manager.decide.AwaitedWitnesses;
 import dev.understudy.manager.decide.CopySlots;
 import dev.understudy.manager.decide.LogKeepers;
@@ -657,10 +658,14 @@ public final class StatusView {
         warnings.add(
             NodeIds.processName(entry.record().node())
                 + " keeps committed writes that conflict with the primary's, in partitions "
-                + report.diverged().stream().limit(SAMPLE).toList());
+                + report.diverged().stream().limit(SAMPLE).map(this::partitionsOf).toList());
       }
     }
     return warnings;
+  }
+
+  private PartitionRanges partitionsOf(int number) {
+    return state.hasConfig(number) ? state.config(number).partitions() : PartitionRanges.of(number);
   }
 
   private List<String> spreadWarnings() {
@@ -677,7 +682,7 @@ public final class StatusView {
         raft.seats().stream().filter(Seat::voter).map(raft::zoneOf).toList();
     List<String> warnings =
         new ArrayList<>(SpreadWarnings.of(racks, managerZones, state.plan().replicas()));
-    warnings.addAll(SpreadWarnings.ofPartitions(racks, state.placement()));
+    warnings.addAll(SpreadWarnings.ofPartitions(racks, state.placement(), number -> partitionsOf(number).size()));
     return warnings;
   }
 

@@ -86,7 +86,13 @@ final class StreamCalls {
       asPrimary(
           stream,
           seek.partitions().stream().mapToInt(LogMessage.Reached::partition),
-          applied -> seekAsPrimary(seek, config, applied, then));
+          applied -> {
+            if (host.numberOf(config.partitions().first()) == stream) {
+              seekAsPrimary(seek, config, applied, then);
+            } else {
+              seek(seek, then);
+            }
+          });
     } else {
       seekAsMember(seek, config, then);
     }

@@ -1,5 +1,6 @@
 package dev.understudy.node.session;
 
+import java.util.function.IntUnaryOperator;
 import dev.understudy.env.Address;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Era;
@@ -232,8 +233,8 @@ public interface Managers {
       List<PartitionLoad> busiest,
       List<Integer> diverged,
       List<StoppedReplica> stopped) {
-    public Vitals naming(List<KeyLoad> hotKeys) {
-      List<PartitionLoad> named = busiest.stream().map(load -> load.naming(hotKeys)).toList();
+    public Vitals naming(List<KeyLoad> hotKeys, IntUnaryOperator numberOf) {
+      List<PartitionLoad> named = busiest.stream().map(load -> load.naming(hotKeys, numberOf)).toList();
       return new Vitals(diskStopped, strain, notServing, requests, named, diverged, stopped);
     }
   }

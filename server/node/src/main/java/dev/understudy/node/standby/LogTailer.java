@@ -65,7 +65,7 @@ final class LogTailer implements LogTail.Listener {
     waiting.add(run);
     received = new Position(run.lastIndex(), run.term());
     hold(run.weightBytes());
-    if ((!hasRoom() && (cursor == null || !cursor.isInStream()))
+    if ((!hasRoom(partition) && (cursor == null || !cursor.isInStream()))
         || mirror.env.rarely("a standby has no room for entries")) {
       pause();
     }
@@ -78,7 +78,7 @@ final class LogTailer implements LogTail.Listener {
   }
 
   @Override
-  public boolean hasRoom() {
+  public boolean hasRoom(int partition) {
     return waiting.isEmpty() || (waitingBytes <= MOST_WAITING_BYTES && mirror.hasRoom());
   }
 

@@ -57,7 +57,7 @@ public final class LogTail {
     void onBroken(int partition, Break cause);
 
     /** While it has none, nothing more is asked for a cursor that {@link Cursor#isInStream}. */
-    default boolean hasRoom() {
+    default boolean hasRoom(int partition) {
       return true;
     }
   }

@@ -304,7 +304,7 @@ final class StreamPursuit extends Pursuit {
   }
 
   private void awaitRoom(long endNanos) {
-    fed.removeIf(each -> !equals(each.pursuit) || each.listener.hasRoom());
+    fed.removeIf(each -> !equals(each.pursuit) || each.listener.hasRoom(each.partition));
     keepsUp &= fed.isEmpty();
     if (fed.isEmpty()) {
       askPrimary();
