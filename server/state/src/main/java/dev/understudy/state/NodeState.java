@@ -5,11 +5,10 @@ import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.Role;
 import dev.understudy.protocol.Room;
 import dev.understudy.protocol.report.DiskUse;
-import dev.understudy.state.ids.Mode;
+import dev.understudy.state.ids.Modes;
 import dev.understudy.state.mail.BlockedKeys;
 import dev.understudy.state.work.ProcessDamage;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -108,11 +107,11 @@ public interface NodeState {
   /** The copies that are being received. */
   List<CopyProgress> copies();
 
-  /** The partitions that refuse calls until a restore has ended. */
+  /** The partitions that refuse calls, ascending. A stream's number stands for all of its own. */
   List<Integer> restoring();
 
   /** Those of the partitions that are not simply open, in ascending order. */
-  Map<Integer, Mode> modes();
+  Modes modes();
 
   /** Rises whenever those change. */
   long modeChanges();

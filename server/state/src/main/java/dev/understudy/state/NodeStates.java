@@ -1,5 +1,7 @@
 package dev.understudy.state;
 
+import dev.understudy.state.ids.Modes;
+import java.util.BitSet;
 import dev.understudy.env.Environment;
 import dev.understudy.env.SlicedWalk;
 import dev.understudy.log.NodeLog;
@@ -60,8 +62,7 @@ public final class NodeStates implements NodeState {
   private final long mostIdBytes;
   private final AtomicLong idBytes = new AtomicLong();
   private final Map<Integer, PartitionHandle> partitions = new HashMap<>();
-  private final TreeMap<Integer, Mode> modes = new TreeMap<>();
-  private long modeChanges;
+  private final Modes modes = new Modes();
   private volatile Role role = Role.UNKNOWN;
   private final BlockedKeys blockedKeys;
   private final Switchboard switchboard;
@@ -363,15 +364,31 @@ public final class NodeStates implements NodeState {
 
   @Override
   public List<Integer> restoring() {
-    return modes.entrySet().stream()
-        .filter(each -> each.getValue().isClosed)
-        .map(Map.Entry::getKey)
-        .toList();
+    BitSet closed = modes.where(mode -> mode.isClosed);
+    List<Integer> numbers = new ArrayList<>();
+    for (int next = closed.nextSetBit(0); next >= 0; next = closed.nextSetBit(next)) {
+      int number = engine instanceof StreamEngine streams ? streams.numberOf(next) : next;
+      PartitionRanges all = number == next ? null : streams().partitionsOf(number);
+      if (all == null) {
+        numbers.add(next);
+        closed.clear(next);
+        continue;
+      } else if (all.runs().stream()
+          .allMatch(run -> closed.nextClearBit(run.first()) >= run.first() + run.count())) {
+        numbers.add(number);
+      } else {
+        all.stream().filter(closed::get).forEach(numbers::add);
+      }
+      all.runs().forEach(run -> closed.clear(run.first(), run.first() + run.count()));
+      closed.clear(next);
+    }
+    Collections.sort(numbers);
+    return numbers;
   }
 
   @Override
-  public Map<Integer, Mode> modes() {
-    return Collections.unmodifiableMap(modes);
+  public Modes modes() {
+    return modes;
   }
 
   @Override
@@ -386,7 +403,7 @@ public final class NodeStates implements NodeState {
 
   @Override
   public long modeChanges() {
-    return modeChanges;
+    return modes.changes();
   }
 
   @Override
@@ -491,12 +508,7 @@ public final class NodeStates implements NodeState {
 
     @Override
     public void onMode(int partition, Mode mode) {
-      modeChanges++;
-      if (mode == Mode.OPEN) {
-        modes.remove(partition);
-      } else {
-        modes.put(partition, mode);
-      }
+      modes.set(partition, mode);
     }
 
     @Override

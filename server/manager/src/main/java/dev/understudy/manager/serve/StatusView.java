@@ -448,20 +448,27 @@ public final class StatusView {
 
   private boolean isClosed(int partition, Config config) {
     ReportMessage.Report report = reportOf(config.primary().node());
-    return report != null && Collections.binarySearch(report.restoring(), partition) >= 0;
+    return report != null
+        && (Collections.binarySearch(report.restoring(), partition) >= 0
+            || Collections.binarySearch(report.restoring(), config.partition()) >= 0);
   }
 
   private int restoring() {
-    return (int)
-        state.entries().stream()
-            .map(entry -> reportOf(entry.record().node()))
-            .filter(Objects::nonNull)
-            .flatMap(report -> report.restoring().stream())
-            .distinct()
-            .filter(state::hasPartition)
-            .filter(
-                each -> takesWrites(state.configOf(each)) && isClosed(each, state.configOf(each)))
-            .count();
+    return state.entries().stream().mapToInt(entry -> closedOn(entry.record().node())).sum();
+  }
+
+  /** Of the partitions that it leads. A report names a stream if all of its own are closed. */
+  private int closedOn(int node) {
+    int closed = 0;
+    ReportMessage.Report report = reportOf(node);
+    for (int number : report == null ? List.<Integer>of() : report.restoring()) {
+      Config config =
+          state.hasPartition(number) || state.hasConfig(number) ? state.configOf(number) : null;
+      if (config != null && config.primary().node() == node && takesWrites(config)) {
+        closed += number == config.partition() ? config.partitions().size() : 1;
+      }
+    }
+    return closed;
   }
 
   /** The nodes in doubt are the primaries of unavailable partitions. */

@@ -9,11 +9,10 @@ import dev.understudy.state.Holdbacks;
 import dev.understudy.state.NodeState;
 import dev.understudy.state.PartitionState;
 import dev.understudy.state.SpaceGauge;
-import dev.understudy.state.ids.Mode;
+import dev.understudy.state.ids.Modes;
 import dev.understudy.state.mail.BlockedKeys;
 import dev.understudy.state.work.ProcessDamage;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
@@ -136,8 +135,8 @@ final class NoState implements NodeState {
   }
 
   @Override
-  public Map<Integer, Mode> modes() {
-    return Map.of();
+  public Modes modes() {
+    return new Modes();
   }
 
   @Override

@@ -95,7 +95,7 @@ public final class LogCalls {
   /** Adds to an answer the cluster that has taken the partition over, if one has. */
   void withSuccessor(int partition, LogMessage answer, Consumer<LogMessage> then) {
     if (answer instanceof LogMessage.Found found
-        && parts.state().modes().get(partition) == Mode.SEALED) {
+        && parts.state().modes().of(partition) == Mode.SEALED) {
       askSuccessor(found.tag(), partition, found::succeededBy, then);
     } else {
       then.accept(answer);
@@ -213,7 +213,7 @@ public final class LogCalls {
   }
 
   private LogMessage traced(LogMessage.Trace trace, boolean holds, long latestIndex) {
-    Mode mode = parts.state().modes().get(trace.partition());
+    Mode mode = parts.state().modes().of(trace.partition());
     return new LogMessage.Traced(
         trace.tag(),
         holds,

@@ -1,5 +1,9 @@
 package dev.understudy.node.standby;
 
+import dev.understudy.state.ids.Modes;
+import dev.understudy.protocol.PartitionRanges;
+import java.util.function.Predicate;
+import java.util.BitSet;
 import dev.understudy.env.Disk;
 import dev.understudy.env.Environment;
 import dev.understudy.node.link.NodeParts;
@@ -44,6 +48,7 @@ public final class Mirrors {
 
   /** What outlasts a partition's mirrors, for as long as it is led here. */
   private static final class Led {
+    final int partition;
     Mirror mirror;
     @Nullable Trouble trouble;
     long reachedMillis;
@@ -52,6 +57,7 @@ public final class Mirrors {
 
     Led(Mirror mirror) {
       this.mirror = mirror;
+      partition = mirror.partition;
     }
   }
 
@@ -72,28 +78,42 @@ public final class Mirrors {
     if (nowNanos < reviewNanos) {
       return;
     }
-    Map<Integer, Mode> modes = parts.state().modes();
-    reviewNanos = nowNanos + Math.max(REVIEW_NANOS, REVIEW_NANOS_PER_PARTITION * modes.size());
+    Modes modes = parts.state().modes();
+    BitSet working = ledWith(mode -> mode == Mode.STANDBY || mode == Mode.SUCCEEDING);
+    reviewNanos = nowNanos + Math.max(REVIEW_NANOS, REVIEW_NANOS_PER_PARTITION * working.cardinality());
     closeUnusedSources();
     boolean hasNewRole = roleVersion != parts.state().role().version();
     roleVersion = parts.state().role().version();
     led.values()
         .removeIf(
             each -> {
-              long term = termToWorkIn(each.mirror.partition, modes.get(each.mirror.partition));
+              long term = working.get(each.mirror.partition) ? termLedHere(each.mirror.partition) : 0;
               if (term != each.mirror.term
-                  || modes.get(each.mirror.partition) != each.mirror.mode
+                  || modes.of(each.mirror.partition) != each.mirror.mode
                   || (hasNewRole && each.mirror.hasSourceMoved())) {
                 each.mirror.stop();
               }
               return term == 0;
             });
-    modes.forEach(this::review);
+    working.stream().forEach(partition -> review(partition, modes.of(partition)));
   }
 
-  /** 0 if there is nothing to do here. */
-  private long termToWorkIn(int partition, @Nullable Mode mode) {
-    return mode == Mode.STANDBY || mode == Mode.SUCCEEDING ? termLedHere(partition) : 0;
+  /** The partitions with such a mode that are led here. It asks once for each stream. */
+  BitSet ledWith(Predicate<Mode> isWanted) {
+    BitSet found = parts.state().modes().where(isWanted);
+    BitSet unasked = (BitSet) found.clone();
+    for (int next = unasked.nextSetBit(0); next >= 0; next = unasked.nextSetBit(next + 1)) {
+      Config config = replicas.configOf(next);
+      boolean isLed = termLedHere(next) != 0;
+      for (PartitionRanges.Run run :
+          (config == null ? PartitionRanges.range(next, 1) : config.partitions()).runs()) {
+        unasked.clear(run.first(), run.first() + run.count());
+        if (!isLed) {
+          found.clear(run.first(), run.first() + run.count());
+        }
+      }
+    }
+    return found;
   }
 
   long termLedHere(int partition) {
@@ -102,12 +122,11 @@ public final class Mirrors {
   }
 
   private void review(int partition, Mode mode) {
-    long term = termToWorkIn(partition, mode);
     Led each = led.get(partition);
     if (each != null && !each.mirror.isStopped()) {
       each.mirror.onTick();
-    } else if (term != 0) {
-      Mirror mirror = new Mirror(this, partition, term, mode);
+    } else {
+      Mirror mirror = new Mirror(this, partition, termLedHere(partition), mode);
       led.computeIfAbsent(partition, absent -> new Led(mirror)).mirror = mirror;
       parts.env().atEndOfTurn(mirror::start);
     }
@@ -126,35 +145,32 @@ public final class Mirrors {
 
   /** Of the partitions that are led here. */
   public Standby report() {
-    Standby sum = Standby.NONE;
-    for (Map.Entry<Integer, Mode> each : parts.state().modes().entrySet()) {
-      if (termLedHere(each.getKey()) != 0) {
-        sum = sum.plus(reportOf(led.get(each.getKey()), each.getValue()));
+    BitSet following = ledWith(mode -> mode == Mode.STANDBY);
+    long nowMillis = parts.clock().wallMillis();
+    long oldestMillis = nowMillis;
+    int copying = 0;
+    int forked = 0;
+    String rival = "";
+    for (Led each : led.values()) {
+      if (following.get(each.partition)) {
+        long sinceMillis = each.reachedMillis == 0 ? each.enlistedMillis : each.reachedMillis;
+        oldestMillis = sinceMillis == 0 ? oldestMillis : Math.min(oldestMillis, sinceMillis);
+        copying += each.trouble == Trouble.COPYING ? 1 : 0;
+        forked += each.trouble == Trouble.FORKED ? 1 : 0;
+        rival = rival.isEmpty() ? each.rival : rival;
       }
     }
-    return sum;
-  }
-
-  private Standby reportOf(@Nullable Led one, Mode mode) {
-    if (mode != Mode.STANDBY) {
-      return new Standby(
-          0, 0, 0, 0, mode == Mode.SEALED ? 1 : 0, mode == Mode.SUCCEEDING ? 1 : 0, "", 0, 0);
-    }
-    long sinceMillis =
-        one == null ? 0 : one.reachedMillis == 0 ? one.enlistedMillis : one.reachedMillis;
-    long lagMillis = sinceMillis == 0 ? 0 : Math.max(0, parts.clock().wallMillis() - sinceMillis);
-    Trouble trouble = one == null ? null : one.trouble;
-    ClockSkew skew = lastSkew == null ? null : lastSkew.at(originMillis());
+    ClockSkew skew = lastSkew == null || following.isEmpty() ? null : lastSkew.at(originMillis());
     return new Standby(
-        1,
-        lagMillis,
-        trouble == Trouble.COPYING ? 1 : 0,
-        trouble == Trouble.FORKED ? 1 : 0,
-        0,
-        0,
-        one == null ? "" : one.rival,
+        following.cardinality(),
+        nowMillis - oldestMillis,
+        copying,
+        forked,
+        ledWith(mode -> mode == Mode.SEALED).cardinality(),
+        ledWith(mode -> mode == Mode.SUCCEEDING).cardinality(),
+        rival,
         skew == null ? 0 : skew.provenMillis(),
-        skew != null && skew.isSmall() ? 1 : 0);
+        skew != null && skew.isSmall() ? following.cardinality() : 0);
   }
 
   Source sourceAt(String address) {

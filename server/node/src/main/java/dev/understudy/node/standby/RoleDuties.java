@@ -163,18 +163,14 @@ public final class RoleDuties {
   }
 
   private void lookForNews() {
-    List<Integer> telling =
-        parts.state().modes().entrySet().stream()
-            .filter(
-                each ->
-                    each.getValue() == Mode.SEALED
-                        || (!role.isKnown() && each.getValue() != Mode.RESTORING))
-            .map(Map.Entry::getKey)
-            .filter(partition -> mirrors.termLedHere(partition) != 0)
-            .toList();
-    if (!telling.isEmpty()) {
+    int[] telling =
+        mirrors
+            .ledWith(mode -> mode == Mode.SEALED || (!role.isKnown() && mode != Mode.RESTORING))
+            .stream()
+            .toArray();
+    if (telling.length > 0) {
       run(
-          telling.get(parts.env().random().nextInt(telling.size())),
+          telling[parts.env().random().nextInt(telling.length)],
           ASK,
           found -> onStation(Station.CODEC.fromBytes(found)),
           () -> {});

@@ -1,5 +1,6 @@
 package dev.understudy.state.standby;
 
+import java.util.ArrayDeque;
 import dev.understudy.env.Address;
 import dev.understudy.env.ClusterAddress;
 import dev.understudy.env.Environment;
@@ -33,7 +34,10 @@ import org.jspecify.annotations.Nullable;
 /** Puts a command to all partitions of a cluster at once, and gathers their {@link Station}s. */
 public final class StationPoll {
   private static final long PAUSE_NANOS = 20_000_000;
-  private static final long PAUSE_NANOS_PER_PARTITION = 100_000;
+
+  /** So many are asked again in each pause. Each that is then done brings on two more. */
+  private static final int MOST_PAUSING = 200;
+
 
   private static final int TIME_ATTEMPTS = 30;
 
@@ -76,6 +80,7 @@ public final class StationPoll {
     private final Consumer<List<Station>> then;
     private final Consumer<String> failed;
     private int open = partitions;
+    private final ArrayDeque<Integer> undone = new ArrayDeque<>();
     private int pausing;
     private boolean isOver;
 
@@ -119,18 +124,29 @@ public final class StationPoll {
     }
 
     private void onStation(int partition, Station station) {
+      boolean isRepeated = stations[partition] != null;
       stations[partition] = station;
       if (!isDone.test(partition, station)) {
+        undone.add(partition);
+        pauseMore();
+      } else if (--open == 0 && !isOver) {
+        isOver = true;
+        then.accept(List.of(stations));
+      } else if (isRepeated) {
+        Stream.generate(undone::poll).limit(2).filter(Objects::nonNull).forEach(this::ask);
+      }
+    }
+
+    private void pauseMore() {
+      if (pausing < MOST_PAUSING && !undone.isEmpty()) {
+        int partition = undone.remove();
         pausing++;
         env.schedule(
-            Math.max(PAUSE_NANOS, PAUSE_NANOS_PER_PARTITION * pausing),
+            PAUSE_NANOS,
             () -> {
               pausing--;
               ask(partition);
             });
-      } else if (--open == 0 && !isOver) {
-        isOver = true;
-        then.accept(List.of(stations));
       }
     }
   }
