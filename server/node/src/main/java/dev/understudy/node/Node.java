@@ -498,7 +498,7 @@ public final class Node {
     public Managers.Vitals vitals() {
       return replicas == null
           ? new Managers.Vitals(false, Strain.NONE, List.of(), 0, List.of(), List.of(), List.of())
-          : replicas.counters.vitals().naming(hotKeys());
+          : replicas.counters.vitals().naming(hotKeys(), replicas.host::numberOf);
     }
 
     @Override
