@@ -1,5 +1,6 @@
 package dev.understudy.cli;
 
+import dev.understudy.cli.backup.SavedBackup;
 import dev.understudy.cli.cluster.ClusterFile;
 import dev.understudy.cli.cluster.ClusterLayout;
 import dev.understudy.cli.cluster.FreePorts;
@@ -10,6 +11,8 @@ import dev.understudy.cli.options.LaunchOptions;
 import dev.understudy.cli.options.OutputOptions;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Operations;
+import dev.understudy.env.Address;
+import dev.understudy.env.Rights;
 import dev.understudy.process.FixedSettings;
 import dev.understudy.process.options.StoreKind;
 import dev.understudy.process.support.Hosts;
@@ -19,6 +22,7 @@ import dev.understudy.protocol.operations.OperatorMessage.Status;
 import dev.understudy.settings.Tuning;
 import dev.understudy.workload.scenario.Settings;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -77,6 +81,13 @@ final class ClusterUpCommand implements Callable<Integer> {
           "Default: 75 for each node. With streams at least 7200, if all rows belong to keys.")
   private @Nullable Integer partitions;
 
+  @Option(
+      names = "--partitions-of",
+      paramLabel = "BACKUP|ADDRESS",
+      description =
+          "Instead: as many as that backup or cluster has, for a `restore` or a `standby` of it.")
+  private @Nullable String source;
+
   @Option(names = "--replicas", paramLabel = "N", description = "Default: 3.")
   private @Nullable Integer replicas;
 
@@ -119,6 +130,9 @@ final class ClusterUpCommand implements Callable<Integer> {
     // A mistake should show before any process starts.
     Settings given = launch.tuning.settings();
     Tuning.timing(given);
+    if (partitions != null && source != null) {
+      throw new IllegalArgumentException("give either --partitions or --partitions-of");
+    }
     boolean existed = ClusterFile.existsIn(directory);
     if (!existed) {
       launch.service.requireNoLoneClasspath();
@@ -203,7 +217,9 @@ final class ClusterUpCommand implements Callable<Integer> {
             Objects.requireNonNullElse(racks, Math.min(usualRacks(zoneCount), nodeCount)),
             zoneCount,
             managerCount,
-            Objects.requireNonNullElseGet(partitions, () -> usualPartitions(first, nodeCount)),
+            Objects.requireNonNullElseGet(
+                partitions,
+                () -> source != null ? partitionsOf(source) : usualPartitions(first, nodeCount)),
             Objects.requireNonNullElse(replicas, 3),
             loops,
             launch.port != null ? launch.port : FreePorts.firstOf(managerCount + nodeCount * loops),
@@ -212,6 +228,20 @@ final class ClusterUpCommand implements Callable<Integer> {
             Objects.requireNonNullElse(managerHosts, 0),
             Objects.requireNonNullElse(index, 0));
     return ClusterFile.describing(shape, first, nodeCount);
+  }
+
+  private int partitionsOf(String origin) {
+    if (Files.isDirectory(Path.of(origin)) || !origin.contains(":")) {
+      return SavedBackup.partitionsIn(Path.of(origin));
+    }
+    try (Operations other =
+        new Operations(Address.parseAll(origin), launch.security.security(Rights.OPERATOR))) {
+      int count = other.status().partitions();
+      if (count == 0) {
+        throw new Failure("the cluster at " + origin + " has no partitions yet");
+      }
+      return count;
+    }
   }
 
   /** What the keys of a partition share, each partition would have again. */

@@ -16,7 +16,7 @@ final class OneNode {
   private final Path scratch;
   private final int nodes;
   private int replicas = 1;
-  private int partitions = 2;
+  private String partitions = "--partitions=2";
   private String address = "";
 
   OneNode(Path scratch, String name) {
@@ -31,7 +31,12 @@ final class OneNode {
   }
 
   OneNode withPartitions(int count) {
-    partitions = count;
+    partitions = "--partitions=" + count;
+    return this;
+  }
+
+  OneNode withPartitionsOf(Object source) {
+    partitions = "--partitions-of=" + source;
     return this;
   }
 
@@ -62,12 +67,7 @@ final class OneNode {
 
   Run starting(Object... options) throws IOException {
     List<Object> all = new ArrayList<>(List.of("cluster", "up", "--dir", directory, "--small"));
-    all.addAll(
-        List.of(
-            "--nodes=" + nodes,
-            "--managers=1",
-            "--replicas=" + replicas,
-            "--partitions=" + partitions));
+    all.addAll(List.of("--nodes=" + nodes, "--managers=1", "--replicas=" + replicas, partitions));
     all.addAll(List.of(options));
     return Run.start(scratch, all.toArray());
   }

@@ -40,6 +40,12 @@ class StreamBackupTest {
     return cluster.up("--set=streams=" + streams);
   }
 
+  private OneNode startLike(Object source) throws Exception {
+    OneNode cluster = new OneNode(scratch, "cluster" + clusters.size()).withPartitionsOf(source);
+    clusters.add(cluster);
+    return cluster.up("--set=streams=0");
+  }
+
   private static void appendToAll(OneNode to, String body) {
     try (Cluster cluster = to.connect()) {
       Inbox inbox = cluster.service(Inbox.class).blocking();
@@ -85,6 +91,24 @@ class StreamBackupTest {
   }
 
   @Test
+  void itSwitchesToAClusterWithoutStreamsAndBack() throws Exception {
+    OneNode first = start(3);
+    appendToAll(first, "one");
+    OneNode second = startLike(first.address());
+    switchOver(first, second);
+    appendToAll(second, "two");
+    OneNode third = start(5);
+    switchOver(second, third);
+    assertEquals(List.of("two", "one"), third.inbox("u7"));
+    assertEquals(export(second), export(third));
+  }
+
+  private static void switchOver(OneNode from, OneNode to) throws Exception {
+    to.run("standby", "--of", from.address()).exits(0);
+    to.run("promote", "--yes").exits(0);
+  }
+
+  @Test
   void aResumedArchiveAnIncidentAndAReplayHaveEveryWrite() throws Exception {
     Path backup = scratch.resolve("backup");
     OneNode source = start(3);
@@ -95,7 +119,7 @@ class StreamBackupTest {
     appendToAll(source.up(), "after the restart");
     source.run("backup", "--to", backup, "--archive=0", "--resume").exits(0);
 
-    OneNode target = start(0);
+    OneNode target = startLike(backup);
     target.run("restore", "--from", backup).exits(0);
     assertEquals(export(source), export(target));
 

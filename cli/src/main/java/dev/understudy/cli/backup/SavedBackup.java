@@ -7,6 +7,7 @@ import dev.understudy.service.schema.UpgradeRules;
 import dev.understudy.state.archive.ChangesSinceSave;
 import dev.understudy.state.machine.Position;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -34,13 +35,7 @@ public final class SavedBackup implements AutoCloseable {
 
   public SavedBackup(Path from) throws IOException {
     directory = new BackupDirectory(from);
-    if (!Files.exists(directory.finished())) {
-      throw new IllegalArgumentException(
-          Files.exists(directory.unfinished())
-              ? "the backup in " + from + " is incomplete: it was interrupted, or is still running"
-              : "there is no complete backup in %s: %s is missing"
-                  .formatted(from, directory.finished()));
-    }
+    requireFinished(directory);
     Object identity = identityOf(directory.finished());
     manifest = BackupManifest.read(directory.finished());
     DirectoryLock taken = DirectoryLock.tryToRead(directory);
@@ -50,6 +45,28 @@ public final class SavedBackup implements AutoCloseable {
     lock = taken;
     packs = new Packs(directory, manifest, true);
     archive = manifest.archived() ? new Archive(directory, manifest, places) : null;
+  }
+
+  private static void requireFinished(BackupDirectory directory) {
+    if (!Files.exists(directory.finished())) {
+      throw new IllegalArgumentException(
+          Files.exists(directory.unfinished())
+              ? "the backup in %s is incomplete: it was interrupted, or is still running"
+                  .formatted(directory.path())
+              : "there is no complete backup in %s: %s is missing"
+                  .formatted(directory.path(), directory.finished()));
+    }
+  }
+
+  /** It reads only the manifest. */
+  public static int partitionsIn(Path from) {
+    BackupDirectory directory = new BackupDirectory(from);
+    requireFinished(directory);
+    try {
+      return BackupManifest.read(directory.finished()).parts().size();
+    } catch (IOException unread) {
+      throw new UncheckedIOException(unread);
+    }
   }
 
   /**

@@ -1,7 +1,7 @@
 package dev.understudy.protocol;
 
-import java.util.function.IntUnaryOperator;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /**
  * How busy a partition or a stream is at its primary.

@@ -1,7 +1,5 @@
 package dev.understudy.state;
 
-import dev.understudy.state.ids.Modes;
-import java.util.BitSet;
 import dev.understudy.env.Environment;
 import dev.understudy.env.SlicedWalk;
 import dev.understudy.log.NodeLog;
@@ -23,6 +21,7 @@ import dev.understudy.state.engine.HeapConverter;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.Owner;
 import dev.understudy.state.ids.Mode;
+import dev.understudy.state.ids.Modes;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.mail.BlockedKeys;
 import dev.understudy.state.memory.MemoryEngine;
@@ -31,6 +30,7 @@ import dev.understudy.state.streams.PartitionRepair;
 import dev.understudy.state.streams.StreamEngine;
 import dev.understudy.state.work.ProcessDamage;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;

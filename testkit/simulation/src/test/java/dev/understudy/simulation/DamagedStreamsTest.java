@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.client.Outcome;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Partitioning;
+import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -115,6 +116,13 @@ class DamagedStreamsTest {
       Status status = new StoryOperator(story).status();
       assertTrue(status.unavailable() > 0 && status.unavailable() <= refused, status.toString());
       assertEquals(40, status.serving() + status.unavailable());
+
+      new StoryOperator(story)
+          .ask(new OperatorMessage.Resume(0, true), OperatorMessage.Progress.class);
+      story.run(ofSeconds(11));
+      IntStream.range(0, 100)
+          .forEach(number -> story.client.send("append", "busy" + number, "resumed").result());
+      assertEquals(40, new StoryOperator(story).status().serving());
     }
   }
 

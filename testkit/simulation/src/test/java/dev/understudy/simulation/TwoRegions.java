@@ -96,7 +96,10 @@ final class TwoRegions implements Monitor, AutoCloseable {
       cluster.start();
     }
 
-    /** A count above 1 stays. In one world of three, one of the first two regions has none. Every other world regroups them. */
+    /**
+     * A count above 1 stays. In one world of three, one of the first two regions has none. Every
+     * other world regroups them.
+     */
     private Scenario drawStreams(Scenario drawn) {
       if (base.settings().count("streams", 0) > 1) {
         return drawn.with("settings.store", "disk");

@@ -238,7 +238,13 @@ public sealed interface OperatorMessage {
 
   /** The time left is -1 while it is unknown. */
   record CopyStatus(
-      int partition, int from, int to, long receivedBytes, long totalBytes, long secondsLeft, String name) {}
+      int partition,
+      int from,
+      int to,
+      long receivedBytes,
+      long totalBytes,
+      long secondsLeft,
+      String name) {}
 
   /** The next page starts at {@code nextNode}, which is {@link NodeIds#NONE} after the last. */
   record Nodes(List<NodeStatus> nodes, int nextNode) implements Reply {}

@@ -1,6 +1,5 @@
 package dev.understudy.manager.placement;
 
-import java.util.stream.IntStream;
 import dev.understudy.manager.index.NodeMap;
 import dev.understudy.manager.placement.Placement.Use;
 import dev.understudy.protocol.NodeIds;
@@ -13,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package dev.understudy.manager.placement;
 
-import java.util.stream.IntStream;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.report.DiskUse;
@@ -14,6 +13,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -72,7 +72,8 @@ final class CopyView {
             state.nameOf(copy.partition()));
       }
     }
-    return new CopyStatus(copy.partition(), copy.from(), copy.to(), 0, 0, -1, state.nameOf(copy.partition()));
+    return new CopyStatus(
+        copy.partition(), copy.from(), copy.to(), 0, 0, -1, state.nameOf(copy.partition()));
   }
 
   /** Takes the waiting copies to be like the running ones, and to run as many at a time. */

@@ -1,6 +1,5 @@
 package dev.understudy.manager.serve;
 
-import java.util.function.IntUnaryOperator;
 import dev.understudy.manager.placement.Placement;
 import dev.understudy.protocol.Rack;
 import dev.understudy.raft.Raft;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -48,8 +48,11 @@ final class SpreadWarnings {
   /** Counts the partitions that are spread worse than the racks of those nodes allow. */
   static List<String> ofPartitions(List<Rack> nodes, Placement placement, IntUnaryOperator sizeOf) {
     return Stream.of(
-            Map.entry("zone", placement.sharingAZone(count(nodes, Rack::zone).size()).map(sizeOf).sum()),
-            Map.entry("rack", placement.sharingARack(count(nodes, rack -> rack).size()).map(sizeOf).sum()))
+            Map.entry(
+                "zone", placement.sharingAZone(count(nodes, Rack::zone).size()).map(sizeOf).sum()),
+            Map.entry(
+                "rack",
+                placement.sharingARack(count(nodes, rack -> rack).size()).map(sizeOf).sum()))
         .filter(sharing -> sharing.getValue() > 0)
         .map(
             sharing ->

@@ -1,6 +1,5 @@
 package dev.understudy.manager.serve;
 
-import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.manager.decide.AwaitedWitnesses;
 import dev.understudy.manager.decide.CopySlots;
 import dev.understudy.manager.decide.LogKeepers;
@@ -18,6 +17,7 @@ import dev.understudy.protocol.LaterCalls;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.PartitionLoad;
+import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.Standby;
@@ -689,7 +689,9 @@ public final class StatusView {
         raft.seats().stream().filter(Seat::voter).map(raft::zoneOf).toList();
     List<String> warnings =
         new ArrayList<>(SpreadWarnings.of(racks, managerZones, state.plan().replicas()));
-    warnings.addAll(SpreadWarnings.ofPartitions(racks, state.placement(), number -> partitionsOf(number).size()));
+    warnings.addAll(
+        SpreadWarnings.ofPartitions(
+            racks, state.placement(), number -> partitionsOf(number).size()));
     return warnings;
   }
 

@@ -1,6 +1,5 @@
 package dev.understudy.node.session;
 
-import java.util.function.IntUnaryOperator;
 import dev.understudy.env.Address;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Era;
@@ -18,6 +17,7 @@ import dev.understudy.protocol.operations.Span;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.report.Strain;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A node's side of its conversation with the managers. It finds the leader and retries. */
@@ -234,7 +234,8 @@ public interface Managers {
       List<Integer> diverged,
       List<StoppedReplica> stopped) {
     public Vitals naming(List<KeyLoad> hotKeys, IntUnaryOperator numberOf) {
-      List<PartitionLoad> named = busiest.stream().map(load -> load.naming(hotKeys, numberOf)).toList();
+      List<PartitionLoad> named =
+          busiest.stream().map(load -> load.naming(hotKeys, numberOf)).toList();
       return new Vitals(diskStopped, strain, notServing, requests, named, diverged, stopped);
     }
   }

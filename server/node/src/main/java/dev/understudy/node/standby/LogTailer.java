@@ -40,6 +40,7 @@ final class LogTailer implements LogTail.Listener {
   private boolean wasLocated;
   private boolean needsCopy;
   private boolean isBusy;
+  private boolean awaitsTurn;
   private boolean isStopped;
 
   /** The entries through an index have every write from before a time. */
@@ -132,13 +133,31 @@ final class LogTailer implements LogTail.Listener {
       return;
     } else if (!waiting.isEmpty() && !canPass(next())) {
       stopAt(next());
-    } else if (!waiting.isEmpty() || isTimeWorthStoring()) {
+    } else if (!waiting.isEmpty()) {
       step();
+    } else if (isTimeWorthStoring()) {
+      storeTimeInTurn();
     } else if (needsCopy) {
       mirror.copy();
     } else if (cursor == null) {
       cursor = mirror.source().tail.follow(mirror.parent(), received, mirror.readerId(), this);
     }
+  }
+
+  private void storeTimeInTurn() {
+    if (!awaitsTurn) {
+      awaitsTurn = true;
+      mirror.inTurn(this::storeTime);
+    }
+  }
+
+  private boolean storeTime() {
+    awaitsTurn = false;
+    if (isBusy || isStopped || !waiting.isEmpty() || !isTimeWorthStoring()) {
+      return false;
+    }
+    step();
+    return isBusy;
   }
 
   private boolean isTimeWorthStoring() {

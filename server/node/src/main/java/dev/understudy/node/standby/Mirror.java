@@ -22,6 +22,7 @@ import dev.understudy.state.standby.MirrorStepBuilder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,19 @@ final class Mirror {
   }
 
   void start() {
+    inTurn(
+        () -> {
+          readStation();
+          return true;
+        });
+  }
+
+  /** See {@link Chores#add}. */
+  void inTurn(BooleanSupplier chore) {
+    all.chores.add(this, chore);
+  }
+
+  private void readStation() {
     run(
         new AskStation(true),
         false,
@@ -260,13 +274,18 @@ final class Mirror {
                 isWrite,
                 (status, body) -> {
                   if (status == Status.OK) {
-                    env.atEndOfTurn(() -> ifRunning(() -> then.accept(body)));
+                    env.atEndOfTurn(() -> onAnswered(body, then));
                   } else if (status == Status.OVERLOADED) {
                     env.schedule(PAUSE_NANOS, () -> run(command, isWrite, then));
                   } else {
                     env.atEndOfTurn(this::stop);
                   }
                 }));
+  }
+
+  private void onAnswered(byte[] body, Consumer<byte[]> then) {
+    all.chores.onEnded(this);
+    ifRunning(() -> then.accept(body));
   }
 
   void ifRunning(Runnable task) {
@@ -304,6 +323,7 @@ final class Mirror {
 
   void stop() {
     isStopped = true;
+    all.chores.onEnded(this);
     logTailer = null;
     stopTask.run();
   }

@@ -1,22 +1,22 @@
 package dev.understudy.node.standby;
 
-import dev.understudy.state.ids.Modes;
-import dev.understudy.protocol.PartitionRanges;
-import java.util.function.Predicate;
-import java.util.BitSet;
 import dev.understudy.env.Disk;
 import dev.understudy.env.Environment;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.replica.Replicas;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.Standby;
 import dev.understudy.service.schema.Schema;
 import dev.understudy.state.archive.PollTime;
 import dev.understudy.state.ids.Mode;
+import dev.understudy.state.ids.Modes;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a {@link Mirror} at work for each partition that is led here and needs one. */
@@ -30,6 +30,7 @@ public final class Mirrors {
   final Replicas replicas;
   final Schema service;
   final int partitions;
+  final Chores chores;
   private final Map<Integer, Led> led = new TreeMap<>();
   private final Map<String, Source> sources = new TreeMap<>();
   private long reviewNanos;
@@ -66,6 +67,7 @@ public final class Mirrors {
     this.replicas = replicas;
     this.service = service;
     this.partitions = partitions;
+    chores = new Chores(parts.env());
     reviewNanos = parts.env().nanos();
     quietUntilNanos = reviewNanos;
     Disk disk = parts.env().disk();
@@ -80,14 +82,16 @@ public final class Mirrors {
     }
     Modes modes = parts.state().modes();
     BitSet working = ledWith(mode -> mode == Mode.STANDBY || mode == Mode.SUCCEEDING);
-    reviewNanos = nowNanos + Math.max(REVIEW_NANOS, REVIEW_NANOS_PER_PARTITION * working.cardinality());
+    reviewNanos =
+        nowNanos + Math.max(REVIEW_NANOS, REVIEW_NANOS_PER_PARTITION * working.cardinality());
     closeUnusedSources();
     boolean hasNewRole = roleVersion != parts.state().role().version();
     roleVersion = parts.state().role().version();
     led.values()
         .removeIf(
             each -> {
-              long term = working.get(each.mirror.partition) ? termLedHere(each.mirror.partition) : 0;
+              long term =
+                  working.get(each.mirror.partition) ? termLedHere(each.mirror.partition) : 0;
               if (term != each.mirror.term
                   || modes.of(each.mirror.partition) != each.mirror.mode
                   || (hasNewRole && each.mirror.hasSourceMoved())) {

@@ -23,6 +23,10 @@ public final class LogTail {
   static final long PAUSE_NANOS = 200_000_000;
   static final long ROUTE_PAUSE_NANOS = 1_000_000_000;
 
+  // So many cursors begin in so much time, which leaves the primaries room for their callers.
+  private static final int WAVE_CURSORS = 512;
+  private static final long WAVE_NANOS = 25_000_000;
+
   final Environment env;
   final LogLinks links;
   final long pollPauseNanos;
@@ -33,6 +37,8 @@ public final class LogTail {
   final FollowedStreams streams = new FollowedStreams(this);
   private final Set<Pursuit> pursuits = new LinkedHashSet<>();
   private boolean isWatching;
+  private long waveNanos;
+  private int inWave;
   private byte[] decodedSchema = {};
   private CodeHistory.@Nullable Earlier earlier;
 
@@ -76,6 +82,7 @@ public final class LogTail {
     this.links = links;
     this.pollPauseNanos = pollPauseNanos;
     this.streamReader = streamReader;
+    waveNanos = env.nanos();
   }
 
   /**
@@ -102,8 +109,32 @@ public final class LogTail {
   /** A node keeps entries for each reader, from where that one asked last. */
   public Cursor follow(int partition, Position after, long reader, Listener listener) {
     Cursor cursor = new Cursor(partition, after, reader, listener);
-    new PartitionPursuit(this, cursor).start();
+    begin(cursor);
     return cursor;
+  }
+
+  /** Has it ask about its partition alone, which may cost the primary a read. */
+  void begin(Cursor cursor) {
+    long now = env.nanos();
+    if (now - waveNanos >= WAVE_NANOS) {
+      waveNanos = now;
+      inWave = 0;
+    } else if (inWave == WAVE_CURSORS) {
+      waveNanos += WAVE_NANOS;
+      inWave = 0;
+    }
+    inWave++;
+    if (waveNanos <= now) {
+      beginNow(cursor);
+    } else {
+      env.schedule(waveNanos - now, () -> beginNow(cursor));
+    }
+  }
+
+  private void beginNow(Cursor cursor) {
+    if (!cursor.isStopped) {
+      new PartitionPursuit(this, cursor).start();
+    }
   }
 
   void onStarted(Pursuit pursuit) {

@@ -200,13 +200,7 @@ final class StreamPursuit extends Pursuit {
     kept.forEach(others::remove);
     for (Cursor other : others) {
       drop(other);
-      env.schedule(LogTail.PAUSE_NANOS, () -> beginAlone(other));
-    }
-  }
-
-  private void beginAlone(Cursor cursor) {
-    if (!cursor.isStopped) {
-      new PartitionPursuit(tail, cursor).start();
+      env.schedule(LogTail.PAUSE_NANOS, () -> tail.begin(other));
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.understudy.state.standby;
 
-import java.util.ArrayDeque;
 import dev.understudy.env.Address;
 import dev.understudy.env.ClusterAddress;
 import dev.understudy.env.Environment;
@@ -21,6 +20,7 @@ import dev.understudy.state.machine.Transition;
 import dev.understudy.state.machine.TryLoad;
 import dev.understudy.state.reach.Primaries;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -37,7 +37,6 @@ public final class StationPoll {
 
   /** So many are asked again in each pause. Each that is then done brings on two more. */
   private static final int MOST_PAUSING = 200;
-
 
   private static final int TIME_ATTEMPTS = 30;
 
