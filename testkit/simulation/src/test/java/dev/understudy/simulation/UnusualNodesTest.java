@@ -64,6 +64,16 @@ class UnusualNodesTest {
   }
 
   @Test
+  void aBusyBackupAppliesAllThatItHasJoinedBeforeItsFirstCall() {
+    assertHolds(
+        with("fault = [{ at = '1s', do = 'kill', target = 'primary:u0' }]")
+            .with("workload.rate", 15_000)
+            .with("workload.duration", "2s")
+            .with("settings.store", "disk"),
+        "a backup joins a partition's runs");
+  }
+
+  @Test
   void callsKeepTheirOrderBehindOneThatStaysAside() {
     assertHolds(
         with("fault = [{ at = '3s', do = 'restart', target = 'primary:u0' }]")

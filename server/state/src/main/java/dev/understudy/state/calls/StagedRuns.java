@@ -78,6 +78,7 @@ final class StagedRuns {
   }
 
   private Page open(StoreCalls calls, Entries first) {
+    env.reached("a backup joins a partition's runs");
     tickSoon();
     if (free.isEmpty()) {
       free.addInt(pages.size());
