@@ -8,6 +8,6 @@
 
 **Fix.** After half a second of silence they ask the next partition too, and so on. Any row will do. Only the home can say that there is no such group, and it still ends a consumer that has joined on the strength of a half-made or half-destroyed one.
 
-`XGROUP CREATE` still needs the home. A repeat of an interrupted creation could otherwise get `BUSYGROUP` for a group that never comes to exist.
+If a recovery has emptied all partitions that serve, nothing shows the group until the home is back, and the checker no longer asks for that. `XGROUP CREATE` still needs the home. A repeat of an interrupted creation could otherwise get `BUSYGROUP` for a group that never comes to exist.
 
 **Test.** `ConsumersAfterARecoveryTest.aConsumerStartsWhileTheHomeIsDown`.

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,9 +60,16 @@ final class GroupConsumers {
     checker.closeAccounts();
   }
 
-  /** A group cannot be created while a partition is down, or before its feature level. */
+  /**
+   * A group cannot be created while a partition is down, or before its feature level. Nor can a
+   * consumer know of it while its home is down and every other partition has lost it or is down
+   * too.
+   */
   @Nullable String objection(IntPredicate among) {
-    return exists ? checker.objection(among) : null;
+    boolean canBeFound =
+        among.test(Partitioning.partitionOf(GROUP, partitions))
+            || IntStream.range(0, partitions).filter(checker::hasGroupIn).anyMatch(among);
+    return exists && canBeFound ? checker.objection(among) : null;
   }
 
   /** Otherwise it may rightly keep old events. */

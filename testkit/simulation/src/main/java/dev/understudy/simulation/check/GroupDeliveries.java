@@ -207,6 +207,11 @@ public final class GroupDeliveries {
         .forEach(followed -> followed.goal = followed.unsettled.lastKey());
   }
 
+  /** Whether its present history has the group's row. */
+  public boolean hasGroupIn(int partition) {
+    return partitions.get(partition).createdIndex != Long.MAX_VALUE;
+  }
+
   /** Says what the group is still owed in one of those partitions. */
   public @Nullable String objection(IntPredicate among) {
     for (int partition = 0; partition < partitions.size(); partition++) {
