@@ -16,10 +16,17 @@ final class AskedHandovers {
   private final PartitionFacts facts;
   private final PartitionHolds holds;
   private final Handovers handovers;
+  private final Regroupings regroupings;
   private final Policy policy;
   private final MoveNotes notes;
 
-  AskedHandovers(PartitionFacts facts, PartitionHolds holds, Handovers handovers, Policy policy) {
+  AskedHandovers(
+      PartitionFacts facts,
+      PartitionHolds holds,
+      Handovers handovers,
+      Regroupings regroupings,
+      Policy policy) {
+    this.regroupings = regroupings;
     this.facts = facts;
     this.holds = holds;
     this.handovers = handovers;
@@ -29,7 +36,8 @@ final class AskedHandovers {
 
   void start(Member asking, ReportMessage.HandOver request, Round round) {
     NodeView to = facts.fleet.find(request.successor());
-    if (!policy.rebalance() || to == null || !takesPrimaries(to)) {
+    boolean evensCountsInVain = request.waitMillis() == 0 && regroupings.areUnderWay();
+    if (!policy.rebalance() || evensCountsInVain || to == null || !takesPrimaries(to)) {
       return;
     }
     int started = 0;

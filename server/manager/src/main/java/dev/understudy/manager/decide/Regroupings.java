@@ -32,8 +32,8 @@ import java.util.function.Function;
 public final class Regroupings {
   private static final long PATIENCE_NANOS = 1_000_000_000L;
 
-  /** Leaves a primary's loop to its calls for most of the time. */
-  private static final long PAUSE_NANOS = 20_000_000L;
+  /** For each parent and child. Ending or beginning one takes each member about a tenth of that. */
+  private static final long PAUSE_NANOS = 3_000_000L;
 
   /** Longer than a new stream takes to show its load, and so whether it is to merge again. */
   private static final long LULL_NANOS = 6_000_000_000L;
@@ -167,11 +167,11 @@ public final class Regroupings {
       isUntold |= areUnderWay();
       busyUntilNanos = areUnderWay() ? now + LULL_NANOS : 0;
       turns.dueNanos = Long.MAX_VALUE;
-      round.afterCommit.add(() -> pause(turns));
+      round.afterCommit.add(() -> pause(turns, wish));
     } else if (!stands || now >= turns.dueNanos) {
       facts.agenda.reached("manager: a regrouping is given up");
       turns.ends.values().forEach(refuse);
-      pause(turns);
+      pause(turns, wish);
     } else {
       return;
     }
@@ -180,9 +180,10 @@ public final class Regroupings {
     turns.isAsked = false;
   }
 
-  private void pause(Turns turns) {
-    turns.dueNanos = facts.agenda.now() + PAUSE_NANOS;
-    facts.agenda.after(PAUSE_NANOS, facts.agenda::wake);
+  private void pause(Turns turns, Shares.Wish last) {
+    long nanos = PAUSE_NANOS * (last.parents().size() + last.children().size());
+    turns.dueNanos = facts.agenda.now() + nanos;
+    facts.agenda.after(nanos, facts.agenda::wake);
   }
 
   private boolean stands(Shares.Wish wish, Round round) {

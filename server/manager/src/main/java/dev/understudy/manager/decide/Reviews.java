@@ -54,7 +54,7 @@ final class Reviews {
     succession = new Succession(facts);
     dismissals = new Dismissals(facts);
     handovers = new Handovers(facts);
-    askedHandovers = new AskedHandovers(facts, holds, handovers, policy);
+    askedHandovers = new AskedHandovers(facts, holds, handovers, regroupings, policy);
     slots = new CopySlots(fleet, agenda, policy);
     repairs = new Repairs(facts, slots, policy);
     balancer = new Balancer(facts, repairs, regroupings);

@@ -51,6 +51,8 @@ public final class ReportNumbers {
           "client_cores",
           "manager_cores",
           "node_longest_turn_ms",
+          "most_held_over_mean",
+          "most_led_over_mean",
           "manager_longest_turn_ms",
           "heap_mb",
           "manager_heap_kb",

@@ -3,17 +3,24 @@ package dev.understudy.simulation.audit;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.World;
 import dev.understudy.env.Work;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Member;
 import dev.understudy.simulation.EmulatedCluster;
 import dev.understudy.simulation.Host;
+import dev.understudy.simulation.check.Configurations;
 import dev.understudy.workload.report.ClusterCounts;
 import dev.understudy.workload.report.Report;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -102,7 +109,27 @@ public final class ClusterMeter {
                 perSecond(Reading::clientBusyNanos) / 1e9 / Math.max(1, cluster.clients.size())))
         .with("manager_cores", rounded(perSecond(Reading::managerBusyNanos) / 1e9))
         .with("node_longest_turn_ms", longestTurnMillis(cluster.nodes))
-        .with("manager_longest_turn_ms", longestTurnMillis(cluster.managers));
+        .with("manager_longest_turn_ms", longestTurnMillis(cluster.managers))
+        .with("most_held_over_mean", mostOverMean(config -> config.members().stream()))
+        .with("most_led_over_mean", mostOverMean(config -> Stream.of(config.primary())));
+  }
+
+  /** Of the loops, by the partitions in which they have that role at the end. */
+  private double mostOverMean(Function<Config, Stream<Member>> role) {
+    Configurations configurations = processObserver.checkers.configurations();
+    LongSummaryStatistics counts =
+        IntStream.range(0, configurations.partitions())
+            .mapToObj(configurations::of)
+            .filter(Objects::nonNull)
+            .flatMap(role)
+            .collect(Collectors.groupingBy(Member::node, Collectors.counting()))
+            .values()
+            .stream()
+            .mapToLong(Long::longValue)
+            .summaryStatistics();
+    return counts.getSum() == 0
+        ? 0
+        : rounded((double) counts.getMax() * machines(cluster.nodes).count() / counts.getSum());
   }
 
   /** Adds the work that was priced: of all nodes, all clients, and each manager. */
