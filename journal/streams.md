@@ -139,8 +139,8 @@ One replacement of the store's list installs all. The memory store has no such l
 | Its dense index | `Writes` numbers a write before it runs, as today. Only the stream's index is given afterwards. |
 | Its term | An entry has the stream's term. Terms are versions of the managers, so they rise across regroupings, and so do stamps. Seeds are unchanged. |
 | Its opening | It is logged with the partition's first write of a term, and brings the window of ids. Only the first term after a `recover` opens every partition, so that `forcedAt` still tells readers of a fork. |
-| Snapshots, backups, archives | Their files keep their formats, and stay one for each partition's state and blocks of one partition's entries. |
-| Following its log | A reader names a stream's position and the partitions that it wants, and gets their sections. One that has only partitions' positions, as after a restart, gets one scan from the log's base for all of them. It is told `Gone` for each whose next entry is no longer there. A parent's end names its children. |
+| Snapshots, backups, archives | They stay states and entries of single partitions. |
+| Following its log | See [Following streams](following-streams.md). |
 | Timers, messages, consumers | A new primary visits partitions in the background, paced by `DueTurns`, and only if the service has such work. The store's row for a partition can later say when it is next due. |
 
 A chain of pointers from each section to the partition's previous one would keep today's questions. But it reads the log backwards, one section at a time, and 100,000 partitions would still be followed one by one.
@@ -262,20 +262,19 @@ TMPDIR=/dev/shm taskset -c 0-9 checks/bench/many-users peak --set workload.warmu
 The checkers of logs and configurations know a stream by its first partition (`check.Streams`), and those of entries and rows go on by partition. They also judge `recover`, and the new rule *one owner*.
 
 ```sh
-bin/understudy sim --explore --seeds 1..500 --set streams=8 --set store=disk --set backup=false
+bin/understudy sim --explore --seeds 1..500 --set streams=8 --set store=disk
 ```
 
 With two streams, 512 of 513 seeds passed. Seed 293 expects full disks to be relieved in time, and passes with 24 streams. With eight, the 83 seeds from 10,001 on that were run passed, several with `recover`.
 
 What is left, most urgent first:
 
-1. **Following a stream's log.** `ReaderConnection` refuses it, so there are no archives or standbys. `ArchiveCheck` must then learn each partition's commit point from the sections.
-2. **A service with timers, messages, events or versions of a heap state** brings every partition into use at each term (`Replicas.hasWorkForEveryPartition`), and visits all whenever the state becomes ready. `PostOffice`, `Watchers` and `ConsumerGroups` must ask for a partition when they need it, and `DueWork` needs a paced first visit.
-3. A partition that has been used stays on the heap until the term ends, and a shortage of room for ids brings all into use. Nothing prefetches a stream's partitions on the loop.
-4. `FIT_LAG_ENTRIES` and `MAX_UNACKED_ENTRIES` still count entries, which are now whole turns.
-5. `openRecovered` passes over a partition that is behind, until the next term.
-6. Exploration does not draw the setting, and streams have no planted bug. One that let a partition run before earlier terms were applied got past `StreamsTest`.
-7. The emulator prices a stream's work as if it were a partition's, so its waits with streams mean little.
+1. **A service with timers, messages, events or versions of a heap state** brings every partition into use at each term (`Replicas.hasWorkForEveryPartition`), and visits all whenever the state becomes ready. `PostOffice`, `Watchers` and `ConsumerGroups` must ask for a partition when they need it, and `DueWork` needs a paced first visit.
+2. A partition that has been used stays on the heap until the term ends, and a shortage of room for ids brings all into use. Nothing prefetches a stream's partitions on the loop.
+3. `FIT_LAG_ENTRIES` and `MAX_UNACKED_ENTRIES` still count entries, which are now whole turns.
+4. `openRecovered` passes over a partition that is behind, until the next term.
+5. Exploration does not draw the setting, and streams have no planted bug. One that let a partition run before earlier terms were applied got past `StreamsTest`.
+6. The emulator prices a stream's work as if it were a partition's, so its waits with streams mean little.
 
 ### The state (C)
 
@@ -303,18 +302,14 @@ The setting `streams` is a count, which is 0 by default and at most the number o
 - **Formats.** The count is not a new last field of a growing record, which would have lengthened every batch and so changed every trace. Only a batch whose plan has streams has format 4, which an older manager refuses.
   No layout begins below level 3. Six explored seeds had the same trace hashes with the setting off.
 - **Routes, `status` and the history** name and count partitions. `recover` and `resume` take a partition and act on its stream, and the dry run says so. The entry that it names is the stream's.
-- **Refused:** archives, standbys in either direction, `incident`, and a node that is given the setting with the memory store.
+- **Refused:** a node that is given the setting with the memory store.
 - `StreamLayoutTest` has the layout, snapshots and the rebuilt state, and `StreamDecisionsTest` repeats every decision of `DecisionsTest` for a stream. `OperatedStreamsTest` has a drain, `recover`, a rebuild and the managers' refusals.
   These ran once on real processes, with 40 partitions and a few writes: a rebuild, `recover` from nothing, a drain, and a backup of 7 streams that was restored into 3.
-  `resume`, `write-off`, the wait for level 3 and the refusal of the memory store have not been run with streams, and no test covers a backup.
+  Backups, archives and standbys are in [Following streams](following-streams.md).
 
 What is left, most urgent first:
 
-1. **A backup can fail for no good reason.** `LogCalls.isInStream` cannot tell where a partition's entry lies in the stream's log. So once a term has begun in doubt, as after all nodes have restarted, it disowns a position of an earlier term as soon as the partition has a new write.
-   A backup into the same directory then stops with "has lost entries", and leaves the old one whole. That was seen on real processes. A position needs the stream's index beside it.
-2. **`load` with a service that has timers or messages** follows the logs, and is not refused.
-3. **Some figures are still by stream.** `status` lists hot partitions, copies and diverged copies under a stream's number, and the warnings of shared racks and zones count streams.
-4. **The setting is not in `FixedSettings`,** since `Status` does not carry it. A later start with another count gets only the manager's warning that the plan stays. Add the field when streams become the default, with 16 for each loop.
-5. **A regrouping (E) starts at `ClusterPlan.numberOf`, `newStream` and `firstNumber`.** They take the streams for fixed ranges with consecutive numbers, and so do `ClusterState.placed`, `Holdings` and `NodeCensus`. The map must move into `ClusterState`.
+1. **The setting is not in `FixedSettings`,** since `Status` does not carry it. A later start with another count gets only the manager's warning that the plan stays. Add the field when streams become the default, with 16 for each loop.
+2. **A regrouping (E) starts at `ClusterPlan.numberOf`, `newStream` and `firstNumber`.** They take the streams for fixed ranges with consecutive numbers, and so do `ClusterState.placed`, `Holdings` and `NodeCensus`. The map must move into `ClusterState`.
    A rebuild gives a stream that no node knows a new `born`. `Draft` and `stamped` carry `stream()` as it is.
-6. A client still learns of a failover once for each partition, as the new `Located` is not built. The managers' arrays keep an empty place for each partition, of about 28 bytes.
+3. A client still learns of a failover once for each partition, as the new `Located` is not built. The managers' arrays keep an empty place for each partition, of about 28 bytes.

@@ -95,11 +95,13 @@ final class ClusterLog implements Reruns, LogTail.Listener {
     env = RealEnvironment.start(RuntimeOptions.client("log", operator, Halt::process));
     Switchboard switchboard = new Switchboard(env, 0, Member.NOBODY);
     primaries = env.call(() -> new Primaries(env, switchboard, managers, PATIENCE)).join();
-    List<Position> starts = IntStream.range(0, partitions).mapToObj(this::endOf).toList();
+    List<Supplier<Position>> asked = IntStream.range(0, partitions).mapToObj(this::askEnd).toList();
+    List<Position> starts = asked.stream().map(Supplier::get).toList();
     env.execute(() -> LogTail.start(env, switchboard, starts, this));
   }
 
-  private Position endOf(int partition) {
+  /** What it returns waits for the answer. */
+  private Supplier<Position> askEnd(int partition) {
     CompletableFuture<Supplier<byte[]>> standing = new CompletableFuture<>();
     Consumer<String> failed =
         reason ->
@@ -114,7 +116,7 @@ final class ClusterLog implements Reruns, LogTail.Listener {
                 RestoreStep.bare(0, 0, false),
                 result -> standing.complete(() -> result),
                 failed));
-    return RestoreStep.Standing.CODEC.fromBytes(standing.join().get()).position();
+    return () -> RestoreStep.Standing.CODEC.fromBytes(standing.join().get()).position();
   }
 
   /** Stops once it has all that the load has caused, and says what is wrong with its messages. */
