@@ -232,7 +232,7 @@ public final class EmulatedCluster implements Targets.View {
     }
     machine.setSlowCall(scenario.settings().number("slow_call", 0));
     machine.certify(new Identity(Rights.NODE, NodeIds.machine(options.node())));
-    boolean onDisk = scenario.settings().text("store", "memory").equals("disk");
+    boolean onDisk = scenario.settings().text("store", "disk").equals("disk");
     Service own = ownServices.get(NodeIds.machine(options.node()));
     Service service = own == null ? processObserver.service(machine) : own;
     Node node =

@@ -55,7 +55,7 @@ final class FaultDraw {
     managerDisksLeft = ownFaults || fleet.managers() < 3 ? 0 : dice.pick(1, 1, 4);
     joined = ownFaults;
     kinds.add(dice.pick(Kind.KILL, Kind.POWER_LOSS, Kind.ISOLATE, Kind.PAUSE));
-    boolean onDisk = scenario.settings().text("store", "memory").equals("disk");
+    boolean onDisk = scenario.settings().text("store", "disk").equals("disk");
     for (Kind kind : EnumSet.range(Kind.KILL, Kind.REPLACE_MANAGER)) {
       if ((kind == Kind.SLOW_STORE || kind == Kind.CORRUPT_STORE)
           ? (onDisk && dice.oneIn(2))
