@@ -1,6 +1,7 @@
 package dev.understudy.cli;
 
 import dev.understudy.cli.backup.SavedBackup;
+import dev.understudy.service.schema.Schema;
 import dev.understudy.cli.cluster.ClusterFile;
 import dev.understudy.cli.cluster.ClusterLayout;
 import dev.understudy.cli.cluster.FreePorts;
@@ -78,7 +79,7 @@ final class ClusterUpCommand implements Callable<Integer> {
       names = "--partitions",
       paramLabel = "P",
       description =
-          "Default: 75 for each node. With streams at least 7200, if all rows belong to keys.")
+          "Default: 75 for each node. With streams at least 7200, if all rows belong to keys and no messages are sent.")
   private @Nullable Integer partitions;
 
   @Option(
@@ -244,12 +245,17 @@ final class ClusterUpCommand implements Callable<Integer> {
     }
   }
 
-  /** What the keys of a partition share, each partition would have again. */
+  /**
+   * What the keys of a partition share, each partition would have again. And messages go in one
+   * batch for each pair of partitions, so among thousands each goes alone.
+   */
   private int usualPartitions(Launch first, int nodeCount) {
+    Schema service = first.serviceOptions().bind().description();
     boolean areCheap =
         first.store() == StoreKind.DISK
             && Tuning.wantsStreams(launch.tuning.settings())
-            && first.serviceOptions().bind().description().hasOnlyRowsOfKeys();
+            && service.hasOnlyRowsOfKeys()
+            && !service.hasOutbox();
     return Math.max(areCheap ? PARTITIONS_IN_STREAMS : 0, PARTITIONS_PER_NODE * nodeCount);
   }
 

@@ -40,6 +40,11 @@ public record ClusterPlan(
   /** Enough to balance a loop's load in slices of 6%, and to spread its roles when it fails. */
   private static final int STREAMS_PER_LOOP = 16;
 
+  /** A zone's loss changes every stream, and writes wait 20 ms longer for each thousand. */
+  private static final int ENOUGH_STREAMS = 9600;
+
+  private static final int LEAST_STREAMS_PER_LOOP = 4;
+
   public ClusterPlan {
     require("partitions", partitions, 1, MAX_PARTITIONS);
     require("replicas", replicas, 1, MAX_REPLICAS);
@@ -70,8 +75,13 @@ public record ClusterPlan(
 
   /** There are none where they would be no fewer than the partitions. */
   public static int usualStreams(int partitions, int loops) {
-    long streams = (long) STREAMS_PER_LOOP * loops;
+    long streams = streamsFor(loops, STREAMS_PER_LOOP);
     return streams < partitions ? (int) streams : 0;
+  }
+
+  /** A large fleet gets fewer for each loop than are wanted. */
+  public static long streamsFor(long loops, int wantedPerLoop) {
+    return Math.min(wantedPerLoop * loops, Math.max(ENOUGH_STREAMS, LEAST_STREAMS_PER_LOOP * loops));
   }
 
   /** How many configurations it begins with: one for each stream, or else for each partition. */

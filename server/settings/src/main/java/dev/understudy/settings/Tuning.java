@@ -90,6 +90,9 @@ public final class Tuning {
   public static ClusterPlan plan(
       Settings settings, int partitions, int replicas, int expectedNodes) {
     ClusterPlan usual = new ClusterPlan(partitions, replicas, expectedNodes);
+    if (settings.count("streams", 0) > 0 && !wantsStreams(settings)) {
+      throw new IllegalArgumentException("the setting streams needs the disk store");
+    }
     int usualStreams =
         wantsStreams(settings) ? ClusterPlan.usualStreams(partitions, expectedNodes) : 0;
     return new ClusterPlan(

@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.PartitionRanges;
@@ -92,11 +93,11 @@ class OperatedStreamsTest {
     }
   }
 
-  /** Its managers cannot know the store when they create it. */
+  /** Its managers cannot know their build or their store when they create it. */
   @Test
-  void aClusterWhoseNodesHaveTheMemoryStoreDoesWithoutStreams() {
-    try (Story story =
-        new Story(1, "settings.store", "memory", "fleet.partitions", 60, "settings.streams", 3)) {
+  void aClusterWhoseNodesCannotHoldStreamsDoesWithout() {
+    Object[] settings = {"settings.store", "disk", "fleet.partitions", 60, "settings.streams", 3};
+    try (Story story = new Story(settings, 1, Levels.SECOND)) {
       assertEquals(1L, story.client.append("served"));
       assertEquals(0, new StoryOperator(story).status().streams());
     }

@@ -1,5 +1,6 @@
 package dev.understudy.manager.decide;
 
+import dev.understudy.manager.ClusterPlan;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.protocol.Config;
@@ -230,7 +231,7 @@ final class Shares {
   }
 
   private double shareOf(Amount amount) {
-    return amount.in(whole) * streamsPerLoop * wholeOfNodes;
+    return amount.in(whole) * ClusterPlan.streamsFor(wholeOfNodes, streamsPerLoop);
   }
 
   /** A node that is down counts, so that a failure changes no share. */

@@ -132,6 +132,9 @@ public abstract sealed class LedPartition extends Warmable
   /** Has its work told of each commit of the primary's, for as long as it waits. */
   public void awaitTheState() {}
 
+  /** {@link Writes#isReadBehindSystemWrite} is true. */
+  void onReadBehindSystemWrite() {}
+
   /** So many more writes are taken and not answered. */
   void countWrites(int more) {}
 }

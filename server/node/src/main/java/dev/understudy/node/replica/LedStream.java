@@ -27,6 +27,10 @@ final class LedStream implements LedPartitions {
   final Primary primary;
   private final PartitionsInUse inUse;
   private final Set<PartitionInStream> waiting = new LinkedHashSet<>();
+
+  /** Each message that runs asks about these, so they must not be looked for among all. */
+  final Set<PartitionInStream> readBehindSystemWrites = new LinkedHashSet<>(0);
+
   private final ArrayDeque<PartitionInStream> ran = new ArrayDeque<>();
   private final ArrayDeque<Logged> uncommitted = new ArrayDeque<>();
 
@@ -195,6 +199,7 @@ final class LedStream implements LedPartitions {
       node.sweeps.sweepSoon(inUse);
     }
     forEachWaiting(PartitionInStream::onApplied);
+    forgetAnsweredReads();
   }
 
   @Override
@@ -260,8 +265,13 @@ final class LedStream implements LedPartitions {
 
   @Override
   public boolean isReadBehindSystemWrite() {
-    return !(ran.isEmpty() && uncommitted.isEmpty())
-        && busy().anyMatch(each -> each.writes.isReadBehindSystemWrite());
+    return !readBehindSystemWrites.isEmpty();
+  }
+
+  private void forgetAnsweredReads() {
+    if (!readBehindSystemWrites.isEmpty()) {
+      readBehindSystemWrites.removeIf(each -> !each.writes.isReadBehindSystemWrite());
+    }
   }
 
   @Override

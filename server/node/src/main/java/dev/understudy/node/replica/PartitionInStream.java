@@ -91,6 +91,11 @@ final class PartitionInStream extends LedPartition {
   }
 
   @Override
+  void onReadBehindSystemWrite() {
+    stream.readBehindSystemWrites.add(this);
+  }
+
+  @Override
   void countWrites(int more) {
     stream.countWrites(more);
   }

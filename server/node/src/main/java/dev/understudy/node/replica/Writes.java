@@ -328,6 +328,7 @@ public final class Writes {
     upgradeIfDue();
     lastReadIndex = lastNumberedIndex;
     if (isReadBehindSystemWrite()) {
+      led.onReadBehindSystemWrite();
       primary.commitWait.noteCaller();
     }
   }
@@ -411,6 +412,9 @@ public final class Writes {
   private void onSystemOutcome(Entry own, long index) {
     if (Objects.requireNonNull(own.effect()).kind() == Effect.Kind.RAN) {
       lastSystemIndex = index;
+      if (isReadBehindSystemWrite()) {
+        led.onReadBehindSystemWrite();
+      }
       primary.commitWait.noteCaller();
     }
     for (SystemWork work : works) {
