@@ -1,7 +1,6 @@
 package dev.understudy.cli;
 
 import dev.understudy.cli.backup.SavedBackup;
-import dev.understudy.service.schema.Schema;
 import dev.understudy.cli.cluster.ClusterFile;
 import dev.understudy.cli.cluster.ClusterLayout;
 import dev.understudy.cli.cluster.FreePorts;
@@ -20,6 +19,7 @@ import dev.understudy.process.support.Hosts;
 import dev.understudy.process.support.Json;
 import dev.understudy.process.support.Ranges;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
+import dev.understudy.service.schema.Schema;
 import dev.understudy.settings.Tuning;
 import dev.understudy.workload.scenario.Settings;
 import java.io.IOException;

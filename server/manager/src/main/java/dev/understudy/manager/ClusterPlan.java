@@ -81,7 +81,8 @@ public record ClusterPlan(
 
   /** A large fleet gets fewer for each loop than are wanted. */
   public static long streamsFor(long loops, int wantedPerLoop) {
-    return Math.min(wantedPerLoop * loops, Math.max(ENOUGH_STREAMS, LEAST_STREAMS_PER_LOOP * loops));
+    return Math.min(
+        wantedPerLoop * loops, Math.max(ENOUGH_STREAMS, LEAST_STREAMS_PER_LOOP * loops));
   }
 
   /** How many configurations it begins with: one for each stream, or else for each partition. */

@@ -142,7 +142,12 @@ class EarlyVerdictTest {
 
   private static Report run(String cluster, String faults) {
     Report report =
-        new Simulation(Scenario.parse(cluster + faults), Subject.inbox(), 1).run().report();
+        new Simulation(
+                Scenario.parse(cluster + faults).with("settings.store", "memory"),
+                Subject.inbox(),
+                1)
+            .run()
+            .report();
     assertTrue(report.ok(), report.toText());
     return report;
   }

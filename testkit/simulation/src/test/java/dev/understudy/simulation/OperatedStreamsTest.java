@@ -4,7 +4,6 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.understudy.protocol.wire.Levels;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.PartitionRanges;
@@ -14,6 +13,7 @@ import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
 import dev.understudy.protocol.operations.OperatorMessage.PartitionStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Recover;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
+import dev.understudy.protocol.wire.Levels;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

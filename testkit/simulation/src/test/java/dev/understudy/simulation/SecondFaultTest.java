@@ -53,7 +53,10 @@ class SecondFaultTest {
   }
 
   private static void assertWaitsAtMost(double millis, String toml) throws IOException {
-    Report report = new Simulation(Scenario.parse(toml), Subject.inbox(), 1).run().report();
+    Report report =
+        new Simulation(Scenario.parse(toml).with("settings.store", "memory"), Subject.inbox(), 1)
+            .run()
+            .report();
     assertEquals(List.of(), report.violations());
     assertEquals(0, report.number("unanswered"));
     assertEquals(0, report.number("full_copies"));

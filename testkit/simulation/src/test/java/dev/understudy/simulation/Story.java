@@ -73,7 +73,8 @@ final class Story implements AutoCloseable {
   }
 
   private Story(Object[] keysAndValues, long seed, int buildLevel, boolean keepsEvents) {
-    Scenario scenario = Scenario.parse("[fleet]\nnodes = 3\npartitions = 1\n[settings]\nstore = 'memory'");
+    Scenario scenario =
+        Scenario.parse("[fleet]\nnodes = 3\npartitions = 1\n[settings]\nstore = 'memory'");
     for (int i = 0; i < keysAndValues.length; i += 2) {
       scenario = scenario.with((String) keysAndValues[i], keysAndValues[i + 1]);
     }
