@@ -3,6 +3,7 @@ package dev.understudy.state.calls;
 import dev.understudy.state.calls.StoreCalls.Backing;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.work.WorkQueue;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -24,6 +25,7 @@ public final class Prefetch implements StoreJob.Foresight {
   private long[] clients = {};
   private Backing[] backings = {};
   private byte[][] names = {};
+  private boolean[] areCalls = {};
 
   /** The sum of what was read ahead. Unless it is kept, the compiler drops the reads. */
   @SuppressWarnings("UnusedVariable")
@@ -32,7 +34,7 @@ public final class Prefetch implements StoreJob.Foresight {
   /** Knows where a store keeps its groups. */
   public interface GroupWarmer {
     /** Reads the first so many groups, each of its partition. The caller must keep the sum. */
-    int warm(Backing[] backings, byte[][] names, int count);
+    int warm(Backing[] backings, byte[][] names, boolean[] areCalls, int count);
   }
 
   public Prefetch(GroupWarmer groups) {
@@ -73,12 +75,16 @@ public final class Prefetch implements StoreJob.Foresight {
     clients = new long[room];
     backings = new Backing[room];
     names = new byte[room][];
+    areCalls = new boolean[room];
     for (int i = 0; i < found; i++) {
+      int first = count;
       jobs[i].foresee(this);
+      Arrays.fill(areCalls, first, count, jobs[i].isCall());
     }
     PartitionMachine[] machines = new PartitionMachine[count];
     for (int i = 0; i < count; i++) {
-      machines[i] = backings[i].machineAtHand();
+      // A read has no id.
+      machines[i] = clients[i] == 0 ? null : backings[i].machineAtHand();
     }
     for (int i = 0; i < count; i++) {
       sum += machines[i] == null ? 0 : machines[i].warm(clients[i]);
@@ -86,6 +92,6 @@ public final class Prefetch implements StoreJob.Foresight {
     for (int i = 0; i < count; i++) {
       sum += machines[i] == null ? 0 : machines[i].warmResults(clients[i]);
     }
-    warmth += sum + groups.warm(backings, names, count);
+    warmth += sum + groups.warm(backings, names, areCalls, count);
   }
 }

@@ -68,7 +68,8 @@ final class Contents implements Supplier<GroupTable>, StoreCalls.Backing {
   }
 
   /** A {@link dev.understudy.state.calls.Prefetch.GroupWarmer}. */
-  static int warm(StoreCalls.Backing[] backings, byte[][] names, int count) {
+  static int warm(
+      StoreCalls.Backing[] backings, byte[][] names, boolean[] unusedAreCalls, int count) {
     GroupTable[] tables = new GroupTable[count];
     for (int i = 0; i < count; i++) {
       tables[i] = ((Contents) backings[i]).get();

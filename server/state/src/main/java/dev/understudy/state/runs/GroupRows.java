@@ -6,6 +6,7 @@ import dev.understudy.state.rows.ChangeCursor;
 import dev.understudy.state.runs.block.Block;
 import dev.understudy.state.runs.block.BlockSource;
 import dev.understudy.state.runs.block.CachedReader;
+import dev.understudy.state.runs.block.FoundRows;
 import dev.understudy.state.runs.block.GroupKeys;
 import dev.understudy.state.runs.block.Item;
 import dev.understudy.state.runs.block.KeyBound;
@@ -21,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 final class GroupRows implements Rows, RowCache.Group {
   /** A scan that steps over so many deletions in a row leaves a gap in their place. */
   private static final int DELETIONS_WORTH_A_GAP = 8;
+
+  // How much a short scan leaves in the cache, as far as its blocks have it.
+  private static final int AHEAD_ITEMS = 24;
+  private static final int AHEAD_BYTES = 3 << 10;
 
   private static final KeyBound LOWEST = KeyBound.before(new byte[0]);
 
@@ -334,6 +339,9 @@ final class GroupRows implements Rows, RowCache.Group {
         wanted = visitor.visit(items.item().low.key(), items.item().value());
       }
       worker.onScanned(descending, rows);
+      if (!wanted) {
+        readAhead(items, lastRow, reader.found);
+      }
       learn(start, wanted ? limit : lastRow, descending, reader);
     } catch (CachedReader.Uncached uncached) {
       int more = Math.max(1, worker.likelyRows(descending) - rows);
@@ -348,6 +356,20 @@ final class GroupRows implements Rows, RowCache.Group {
       throw failure;
     } finally {
       reader.close();
+    }
+  }
+
+  /** A queue's next call wants the row after this one's, which is cheapest to take now. */
+  private static void readAhead(MergedCursor items, KeyBound lastRow, FoundRows found) {
+    for (int left = AHEAD_ITEMS;
+        left > 0 && found.neededBytes() < AHEAD_BYTES && items.nextAtHand();
+        left--) {
+      if (!found.hasRoomFor(items.item())) {
+        return;
+      } else if (items.item().kind == Item.ROW) {
+        found.add(items.item());
+        lastRow.set(items.far);
+      }
     }
   }
 

@@ -71,6 +71,15 @@ public final class MergedCursor {
 
   /** Goes to the next item, which is never a child. */
   public boolean next() {
+    return next(true);
+  }
+
+  /** The same, but it ends where it would have to read a block. */
+  boolean nextAtHand() {
+    return next(false);
+  }
+
+  private boolean next(boolean mayRead) {
     LayerCursor last = item;
     if (last != null && last.kind <= Item.DELETED) {
       last.advance();
@@ -87,6 +96,8 @@ public final class MergedCursor {
       if (first.kind != Item.CHILD) {
         take(first);
         return true;
+      } else if (!mayRead) {
+        break;
       }
       first.open(far);
     }

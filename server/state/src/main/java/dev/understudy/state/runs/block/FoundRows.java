@@ -14,6 +14,11 @@ public final class FoundRows {
     isOverlong = false;
   }
 
+  /** Whether a row that nobody asked for would leave room for others. */
+  public boolean hasRoomFor(Item row) {
+    return neededBytes() + (row.end - row.start) <= RowCache.MOST_BYTES / 2;
+  }
+
   public void add(Item row) {
     isOverlong |= neededBytes() + (row.end - row.start) > RowCache.MOST_BYTES;
     if (!isOverlong) {
@@ -27,7 +32,7 @@ public final class FoundRows {
   }
 
   /** No less than they take as {@link KnownRows}. */
-  int neededBytes() {
+  public int neededBytes() {
     return items.length() + count * KnownRows.SLOT_BYTES;
   }
 

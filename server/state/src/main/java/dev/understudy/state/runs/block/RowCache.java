@@ -211,8 +211,8 @@ public final class RowCache {
   }
 
   /**
-   * Reads the first so many groups into the processor's cache, each given by its owner and hash.
-   * The caller must keep the sum.
+   * Reads the first so many groups into the processor's cache, each given by its owner and hash. It
+   * leaves -1 for the owner of each that is absent. The caller must keep the sum.
    */
   public int warm(long[] owners, int[] hashes, int count) {
     int sum = 0;

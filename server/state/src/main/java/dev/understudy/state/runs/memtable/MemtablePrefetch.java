@@ -9,7 +9,7 @@ import dev.understudy.state.runs.block.GroupKeys;
 /** Reads the way to each group's first item in its memtable, one link for all groups at a time. */
 public record MemtablePrefetch(RunWorker worker) implements Prefetch.GroupWarmer {
   @Override
-  public int warm(Backing[] backings, byte[][] names, int count) {
+  public int warm(Backing[] backings, byte[][] names, boolean[] areCalls, int count) {
     Memtable[] tables = new Memtable[count];
     int[] links = new int[count];
     int sum = 0;
@@ -22,9 +22,10 @@ public record MemtablePrefetch(RunWorker worker) implements Prefetch.GroupWarmer
     }
     sum += worker.readers.rows.warm(owners, links, count);
     for (int i = 0; i < count; i++) {
-      Memtable table = ((Layers) backings[i]).active;
+      // A call that finds its group in the cache seldom looks further.
+      Memtable table = areCalls[i] && owners[i] >= 0 ? null : ((Layers) backings[i]).active;
       tables[i] = table;
-      sum += table == null ? 0 : table.arena.touchRoom();
+      sum += table == null || areCalls[i] ? 0 : table.arena.touchRoom();
     }
     for (int i = 0; i < count; i++) {
       links[i] = tables[i] == null ? Memtable.ABSENT : tables[i].guess(links[i]);
