@@ -1,5 +1,8 @@
 package dev.understudy.cli.backup;
 
+import dev.understudy.state.compression.Compressor;
+import dev.understudy.protocol.wire.Levels;
+
 import dev.understudy.cli.support.Failure;
 import dev.understudy.env.Address;
 import dev.understudy.env.Completion;
@@ -52,7 +55,8 @@ final class Fetcher implements AutoCloseable {
   private final Semaphore turns;
   private final PartitionSweep sweep;
   private final RealEnvironment env;
-  private final Copies copies;
+  private final Switchboard switchboard;
+private final Copies copies;
   private final Map<Integer, Fetch> fetches = new ConcurrentHashMap<>();
 
   /** Takes one or more states, which are all of one file. It may move that file away. */
@@ -82,7 +86,7 @@ final class Fetcher implements AutoCloseable {
     env =
         RealEnvironment.start(
             new RuntimeOptions("fetcher", null, scratch, partitions.security, 0, Halt::process));
-    Switchboard switchboard = new Switchboard(env, partitions.cluster, Member.NOBODY);
+    switchboard = new Switchboard(env, partitions.cluster, Member.NOBODY);
     CopySettings unpaced = new CopySettings(false, 1, Long.MAX_VALUE, atOnce);
     copies = env.call(() -> Copies.receiving(env, switchboard, new Imports(), unpaced)).join();
   }
@@ -235,10 +239,17 @@ final class Fetcher implements AutoCloseable {
       sweep.moved(-fetch.bytes);
       fetch.bytes = 0;
       fetch.arrived.clear();
+fetch.compressor = switchboard.heardLevel() >= Levels.THIRD ? new Compressor() : null;
       if (fetch.bundle.isEmpty()) {
         fetch.arrived.add(new SnapshotFile(fetch.draft, partition, new Position(index, term)));
       }
       return fetch;
+    }
+  }
+
+  private record Block(int partition, Position position, byte[] bytes) {
+    Block compressed(Compressor compressor) {
+      return new Block(partition, position, CompressedBlocks.encode(bytes, compressor));
     }
   }
 
@@ -253,7 +264,10 @@ final class Fetcher implements AutoCloseable {
     volatile long bytes;
     int attempts;
 
-    Fetch(List<Integer> batch, IntFunction<Position> ends) {
+/** Null if blocks stay plain. */
+@Nullable Compressor compressor;
+
+Fetch(List<Integer> batch, IntFunction<Position> ends) {
       partition = batch.get(0);
       draft = scratch.resolve("draft-" + partition);
       sources = sources(partition, false);
@@ -271,19 +285,47 @@ final class Fetcher implements AutoCloseable {
       long start = bytes + frames.length();
       if (last != null && last.partition() == of) {
         start = arrived.remove(arrived.size() - 1).offset();
-      }
-      Frames.append(frames, bytes - start, out -> out.putRaw(block, 0, block.length));
+}
+appendFrame(frames, start, block);
       arrived.add(new SnapshotFile(draft, of, position, start, bytes + frames.length() - start));
     }
 
+    private void appendFrame(Encoder frames, long start, byte[] block) {
+      if (compressor != null && start == bytes + frames.length()) {
+        Frames.append(frames, bytes - start, out -> out.putRaw(CompressedBlocks.MARK, 0, CompressedBlocks.MARK.length));
+      }
+      Frames.append(frames, bytes - start, out -> out.putRaw(block, 0, block.length));
+    }
+
+    /** The copies of many nodes would be too much for the loop to compress. */
     @Override
     public void add(byte[] block, Completion added) {
-      long offset = bytes;
-      Encoder frame = new Encoder(block.length + Long.BYTES);
+      List<Block> blocks = new ArrayList<>();
       if (bundle.isEmpty()) {
-        Frames.append(frame, offset, out -> out.putRaw(block, 0, block.length));
+        blocks.add(new Block(partition, Position.EMPTY, block));
       } else {
-        Bundle.read(block, (of, position, its) -> addFrame(of, position, its, frame));
+        Bundle.read(block, (of, position, its) -> blocks.add(new Block(of, position, its)));
+      }
+      Compressor with = compressor;
+      int attempt = attempts;
+      env.offloadRead(
+          () -> blocks.stream().map(each -> with == null ? each : each.compressed(with)).toList(),
+          stored -> {
+            if (attempt == attempts && !done.isDone()) {
+              write(stored, added);
+            }
+          });
+    }
+
+    private void write(List<Block> blocks, Completion added) {
+      long offset = bytes;
+      Encoder frame = new Encoder(0);
+      for (Block block : blocks) {
+        if (bundle.isEmpty()) {
+          appendFrame(frame, 0, block.bytes);
+        } else {
+          addFrame(block.partition, block.position, block.bytes, frame);
+        }
       }
       Set<StandardOpenOption> options =
           Set.of(

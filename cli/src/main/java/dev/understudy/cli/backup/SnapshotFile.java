@@ -112,7 +112,8 @@ record SnapshotFile(Path path, int partition, Position position, long offset, lo
   }
 
   BackupManifest.Part readBlocks(Frames.Taker taker) throws IOException {
-    MessageDigest digest = sha256();
+    Frames.Taker frames = new CompressedBlocks(taker);
+MessageDigest digest = sha256();
     long bytes = 0;
     try (InputStream in = Files.newInputStream(path)) {
       in.skipNBytes(offset);
@@ -122,7 +123,7 @@ record SnapshotFile(Path path, int partition, Position position, long offset, lo
           break;
         }
         digest.update(frame);
-        bytes += Frames.read(frame, bytes, taker);
+        bytes += Frames.read(frame, bytes, frames);
       }
     } catch (EOFException early) {
       throw new MalformedException("it ends before partition " + partition);
