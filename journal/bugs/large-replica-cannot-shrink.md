@@ -6,6 +6,8 @@
 
 **What failed.** A reserve of twice the largest replica, up to a quarter of the data. It was undone after a tester's two finds. Each loop worked out its own reserve on the shared disk, so one filled the other's, which then dropped all overwrites. And it did nothing for the disk store, which [reported a wrong size](replica-sized-by-its-ids.md).
 
-**Left to try.** One such reserve for all loops. A replica of over an eighth of the data would still need to be rewritten in parts, which takes new formats.
+**Fixed for the disk store** by [pieces](../pieces.md), as long as the rows lie in many groups (`PiecesTest`).
+
+**Left to try.** One such reserve for all loops, for the memory store. Pieces that end within a group, for which a range needs a row's key as well.
 
 **Tests.** `LargeReplicaTest`, two of which are expected to fail.

@@ -37,7 +37,9 @@ final class CompressedBlocks implements Frames.Taker {
     Encoder out = new Encoder(Long.BYTES + (shorter == 0 ? block.length : shorter));
     return (shorter == 0
             ? out.putByte(PLAIN).putRaw(block, 0, block.length)
-            : out.putByte(Zstandard.METHOD).putVar(block.length).putRaw(compressor.made(), 0, shorter))
+            : out.putByte(Zstandard.METHOD)
+                .putVar(block.length)
+                .putRaw(compressor.made(), 0, shorter))
         .toBytes();
   }
 

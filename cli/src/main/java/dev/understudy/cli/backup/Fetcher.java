@@ -1,18 +1,17 @@
 package dev.understudy.cli.backup;
 
-import dev.understudy.state.compression.Compressor;
-import dev.understudy.protocol.wire.Levels;
-
 import dev.understudy.cli.support.Failure;
 import dev.understudy.env.Address;
 import dev.understudy.env.Completion;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.runtime.Halt;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.state.archive.LogMessage;
+import dev.understudy.state.compression.Compressor;
 import dev.understudy.state.copy.Bundle;
 import dev.understudy.state.copy.Copies;
 import dev.understudy.state.copy.CopySettings;
@@ -56,7 +55,7 @@ final class Fetcher implements AutoCloseable {
   private final PartitionSweep sweep;
   private final RealEnvironment env;
   private final Switchboard switchboard;
-private final Copies copies;
+  private final Copies copies;
   private final Map<Integer, Fetch> fetches = new ConcurrentHashMap<>();
 
   /** Takes one or more states, which are all of one file. It may move that file away. */
@@ -239,7 +238,7 @@ private final Copies copies;
       sweep.moved(-fetch.bytes);
       fetch.bytes = 0;
       fetch.arrived.clear();
-fetch.compressor = switchboard.heardLevel() >= Levels.THIRD ? new Compressor() : null;
+      fetch.compressor = switchboard.heardLevel() >= Levels.THIRD ? new Compressor() : null;
       if (fetch.bundle.isEmpty()) {
         fetch.arrived.add(new SnapshotFile(fetch.draft, partition, new Position(index, term)));
       }
@@ -264,10 +263,10 @@ fetch.compressor = switchboard.heardLevel() >= Levels.THIRD ? new Compressor() :
     volatile long bytes;
     int attempts;
 
-/** Null if blocks stay plain. */
-@Nullable Compressor compressor;
+    /** Null if blocks stay plain. */
+    @Nullable Compressor compressor;
 
-Fetch(List<Integer> batch, IntFunction<Position> ends) {
+    Fetch(List<Integer> batch, IntFunction<Position> ends) {
       partition = batch.get(0);
       draft = scratch.resolve("draft-" + partition);
       sources = sources(partition, false);
@@ -285,14 +284,17 @@ Fetch(List<Integer> batch, IntFunction<Position> ends) {
       long start = bytes + frames.length();
       if (last != null && last.partition() == of) {
         start = arrived.remove(arrived.size() - 1).offset();
-}
-appendFrame(frames, start, block);
+      }
+      appendFrame(frames, start, block);
       arrived.add(new SnapshotFile(draft, of, position, start, bytes + frames.length() - start));
     }
 
     private void appendFrame(Encoder frames, long start, byte[] block) {
       if (compressor != null && start == bytes + frames.length()) {
-        Frames.append(frames, bytes - start, out -> out.putRaw(CompressedBlocks.MARK, 0, CompressedBlocks.MARK.length));
+        Frames.append(
+            frames,
+            bytes - start,
+            out -> out.putRaw(CompressedBlocks.MARK, 0, CompressedBlocks.MARK.length));
       }
       Frames.append(frames, bytes - start, out -> out.putRaw(block, 0, block.length));
     }

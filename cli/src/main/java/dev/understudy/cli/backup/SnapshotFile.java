@@ -113,7 +113,7 @@ record SnapshotFile(Path path, int partition, Position position, long offset, lo
 
   BackupManifest.Part readBlocks(Frames.Taker taker) throws IOException {
     Frames.Taker frames = new CompressedBlocks(taker);
-MessageDigest digest = sha256();
+    MessageDigest digest = sha256();
     long bytes = 0;
     try (InputStream in = Files.newInputStream(path)) {
       in.skipNBytes(offset);

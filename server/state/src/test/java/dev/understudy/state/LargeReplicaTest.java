@@ -15,7 +15,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Deleted rows go only when their replica is rewritten, for which a full disk must have room. */
+/**
+ * Deleted rows go only when their replica or piece is rewritten, for which a full disk must have
+ * room.
+ */
 class LargeReplicaTest {
   private static final long GB = 1_000_000_000;
   private static final byte[] GROUP = {1};
@@ -33,8 +36,8 @@ class LargeReplicaTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a replica is rewritten as a whole", with = "nothing came back")
-  void soDoesOneThatFillsMostOfADiskStore() {
+  @ExpectedToFail(value = "a group is rewritten as a whole", with = "nothing came back")
+  void soDoesOneGroupThatFillsMostOfADiskStore() {
     assertShrinks(StateRig.Kind.DISK, 0.5);
   }
 

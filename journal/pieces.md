@@ -1,0 +1,1 @@
+# Pieces, shards, compression and whole files
