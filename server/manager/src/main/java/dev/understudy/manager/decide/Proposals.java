@@ -55,11 +55,21 @@ final class Proposals {
     if (enough
         && lives.contains(draft.primary())
         && !PartitionFacts.any(lives, life -> !mayBeNamed(life, draft))) {
+      List<Member> leftOut = PartitionFacts.those(draft.staying(), each -> lags(each, lives, draft));
       draft.admit(lives, basis);
+      for (Member each : leftOut) {
+        facts.agenda.reached("manager: a lagging backup is left out");
+        draft.learners.add(new Config.Learner(each.node(), each.disk(), draft.primary().node()));
+      }
       facts.failedTakeovers.forget(draft.partition);
     } else {
       facts.agenda.reached("manager: proposed members are refused");
     }
+  }
+
+  /** A primary omits a whole member for no other reason, unless it was advised to. */
+  private static boolean lags(Member member, List<Member> proposed, Draft draft) {
+    return draft.base.stream() != null && Member.on(member.node(), proposed) == null && !draft.isFilling(member.node());
   }
 
   private boolean areEnoughForOneCopy(List<Member> lives, Draft draft) {

@@ -34,6 +34,9 @@ public final class PrimaryBalancer {
   /** Each step looks at all that the node leads. */
   private static final long STEP_NANOS = 50_000_000L;
 
+  /** Where others do without this node, the writes that it leads are the only ones that wait. */
+  private static final long LEFT_OUT_MICROS = 100_000;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private final NodeParts parts;
@@ -91,7 +94,7 @@ public final class PrimaryBalancer {
     double weight = (double) Math.min(elapsedNanos, 2 * tickNanos) / SMOOTHING_NANOS;
     queueNanos += Math.min(1, weight) * ((double) latestNanos - queueNanos);
     return new Load(
-        (long) (queueNanos / 1000),
+        (long) (queueNanos / 1000) + (host.isMostlyLeftOut() ? LEFT_OUT_MICROS : 0),
         host.links.gauge.busyPercent(),
         host.primaries(),
         host.work.microsPerSecond());

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * happens on the connection to its parts, which dial, beat, hold leases and judge the peer.
  */
 public final class Link implements Channel.Handler<PeerMessage> {
+  public final Lateness lateness = new Lateness();
+
   final GoBetween.Peer asPeer = new GoBetween.Peer();
   final EndedPeers.Peer fate = new EndedPeers.Peer();
   final PeerNews news = new PeerNews();

@@ -15,6 +15,8 @@ public final class NodeClock {
   private long lastTickNanos;
   private long lastLateNanos;
   private long laggingNanos;
+  private long lateTickNanos;
+  private long tickOverdueNanos = Long.MAX_VALUE;
   private long wakefulUntilNanos = Long.MAX_VALUE;
 
   /** Takes the offset of the time that an earlier process agreed on, or 0. */
@@ -90,8 +92,15 @@ public final class NodeClock {
     laggingNanos = Math.min(lateNanos, lastLateNanos);
     lastLateNanos = lateNanos;
     lastTickNanos = now;
+    lateTickNanos = lateNanos > 0 ? now : lateTickNanos;
+    tickOverdueNanos = now + 2 * intervalNanos;
     wakefulUntilNanos = lateNanos > LONG_PAUSE_NANOS ? 0 : now + LONG_PAUSE_NANOS;
     readWallMillis();
+  }
+
+  /** Since when this node has run without a pause. */
+  public long runsSinceNanos() {
+    return turnNanos() > tickOverdueNanos ? turnNanos() : lateTickNanos;
   }
 
   /** By how much both of the last two ticks were late. Load does that, and a freeze delays one. */

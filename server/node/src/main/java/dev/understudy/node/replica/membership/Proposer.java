@@ -137,6 +137,20 @@ public final class Proposer {
     if (outstanding != null || replica.isDamageUnheard() || onlyAwaitsLearners()) {
       return;
     }
+    proposeMembers();
+  }
+
+  /** Proposes the members without a backup that lags, if there is one. */
+  public void considerLag() {
+    if (outstanding == null
+        && !replica.isDamageUnheard()
+        && primary.isServing()
+        && primary.lagging.areAny()) {
+      proposeMembers();
+    }
+  }
+
+  private void proposeMembers() {
     List<Follower> chosen = choose();
     if (chosen == null) {
       return;
@@ -185,6 +199,9 @@ public final class Proposer {
     }
     if (!mayAdd && !replica.isMember()) {
       return null;
+    }
+    if (primary.isServing()) {
+      primary.lagging.leaveOut(chosen);
     }
     return config.solo() == Config.Solo.PLANNED ? chosen : withEnoughCopies(chosen, mayAdd);
   }
@@ -276,7 +293,8 @@ public final class Proposer {
     return learner.keepsUp()
         && learner.fitness() == Fitness.WHOLE
         && (primary.followers.isShortOfAMachine()
-            || (learner.link.isSteady() && !learner.isBusyElsewhere()));
+            || (!primary.lagging.wouldLag(learner)
+                && (learner.isLeftOut || (learner.link.isSteady() && !learner.isBusyElsewhere()))));
   }
 
   /**
@@ -335,7 +353,8 @@ public final class Proposer {
             new Proposal.Basis(floor, filling, unreported));
     // Commits already wait for a candidate, so its admission is not put off.
     boolean admits = members.stream().anyMatch(member -> config.member(member.node()) == null);
-    if (!admits && outstanding.isRoutineFor(config)) {
+    // Nor is anything of a stream, whose next proposal may be urgent.
+    if (!admits && config.stream() == null && outstanding.isRoutineFor(config)) {
       replica.node.parts.managers().proposeAtLeisure(outstanding);
     } else {
       replica.node.parts.managers().propose(outstanding);

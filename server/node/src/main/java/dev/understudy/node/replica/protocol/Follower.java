@@ -57,6 +57,12 @@ public final class Follower {
   /** Whether a learner is being proposed, so that its acks and lease are needed (rule 6). */
   public boolean candidate;
 
+  /** Whether it is a learner that has been fed without a break since it was a member. */
+  public boolean isLeftOut;
+
+  /** Null for a partition that has a log to itself, as a node may have too many to reconfigure. */
+  final @Nullable AckTimer ackTimer;
+
   public final Primary primary;
   private final Replica replica;
   private final PartitionLog log;
@@ -99,6 +105,10 @@ public final class Follower {
     this.link = replica.node.links.to(member.node());
     this.member = member;
     this.role = role;
+    ackTimer =
+        replica.config().stream() == null
+            ? null
+            : new AckTimer(link.lateness, replica.node.parts.clock());
     if (role == Role.FORMER) {
       link.retain();
     }
@@ -291,6 +301,7 @@ public final class Follower {
     ackedIndex = -1;
     unackedBytes = 0;
     congestion.onDetached();
+    stopTiming();
     fitness = Fitness.DAMAGED;
     commitNoticeDue = false;
     replica.node.catchUps.onOpeningEnded(this);
@@ -420,11 +431,22 @@ public final class Follower {
             || link.backlogBytes() > MAX_BACKLOG_BYTES
             || givesWay())) {
       replica.node.parts.env().reached("learner falls behind");
+      stopTiming();
       stage = Stage.CATCHING_UP;
       catchUp = replica.node.catchUps.feed(this);
       return;
     }
     send(entries);
+    if (ackTimer != null) {
+      ackTimer.onSent(entries.lastIndex());
+    }
+  }
+
+  private void stopTiming() {
+    isLeftOut = false;
+    if (ackTimer != null) {
+      ackTimer.cancel();
+    }
   }
 
   void onAck(PeerMessage.Ack ack) {
@@ -442,6 +464,9 @@ public final class Follower {
       fitness = ack.fitness();
     }
     behindCommits = behindCommits && ackedIndex < replica.commitIndex();
+    if (ackTimer != null) {
+      primary.followers.compareAcks(this, ackTimer.onAck(ackedIndex));
+    }
     resumeCatchUp();
   }
 

@@ -112,6 +112,7 @@ public final class Followers implements Iterable<Follower> {
         }
         if (known.role != role) {
           primary.replica.node.catchUps.onReturnEnded(known);
+          known.isLeftOut = role == Follower.Role.LEARNER && known.isLive();
         }
         known.member = member;
         known.role = role;
@@ -126,6 +127,18 @@ public final class Followers implements Iterable<Follower> {
   void onAppended(Entries entries) {
     for (Follower follower : all) {
       follower.onAppended(entries);
+    }
+  }
+
+  /** After an ack. If another entry is timed for its sender, the others may have that already. */
+  void compareAcks(Follower acked, boolean timesAnother) {
+    for (Follower other : all) {
+      if (other != acked && other.ackTimer != null && acked.ackTimer != null) {
+        other.ackTimer.onOtherAck(acked.ackedIndex());
+        if (timesAnother) {
+          acked.ackTimer.onOtherAck(other.ackedIndex());
+        }
+      }
     }
   }
 

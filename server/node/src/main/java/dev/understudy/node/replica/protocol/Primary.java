@@ -44,6 +44,7 @@ public final class Primary implements ReplicaRole {
   public final Replica replica;
   public final long term;
   public final Followers followers;
+  public final LaggingBackups lagging = new LaggingBackups(this);
   public final PrimaryPartitions partitions;
   public final CommitWait commitWait;
   public final CopyWait copyWait;
@@ -484,6 +485,7 @@ public final class Primary implements ReplicaRole {
     advance();
     if (isLeading()) {
       partitions.runWaiting();
+      proposer.considerLag();
       proposer.considerDrops();
       proposer.considerALogKeeper(nowNanos);
       partitions.lookForStrandedCalls(nowNanos);

@@ -63,6 +63,7 @@ public final class Replica extends Warmable {
   private boolean removed;
   private boolean member;
   private boolean complete;
+  private boolean isLeftOut;
 
   public Replica(ReplicaHost node, Config config) {
     this.node = node;
@@ -183,6 +184,7 @@ public final class Replica extends Warmable {
     forEachPeer(config, Link::release);
     config = last;
     removed = true;
+    setLeftOut(false);
     endRoles();
     announce(Activity.REMOVED);
   }
@@ -191,6 +193,10 @@ public final class Replica extends Warmable {
     forgetParts();
     member = config.member(node.self.node()) != null;
     complete = config.isComplete(node.self.node());
+    setLeftOut(
+        config.stream() != null
+            && config.former(node.self.node()) != null
+            && config.isHolder(node.self.node()));
     if (isNamed() && !node.divergences.holdsForgottenHistory(config)) {
       // Otherwise its own configuration is the only record of who else has that history.
       log.setNote(new StoredConfig(config).toBytes());
@@ -212,6 +218,11 @@ public final class Replica extends Warmable {
     if (role instanceof Primary primary) {
       primary.onConfigured();
     }
+  }
+
+  private void setLeftOut(boolean is) {
+    node.leftOut += Boolean.compare(is, isLeftOut);
+    isLeftOut = is;
   }
 
   /** If not, it only waits for leave to delete its copy. */

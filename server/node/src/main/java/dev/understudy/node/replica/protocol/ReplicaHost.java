@@ -59,6 +59,7 @@ public final class ReplicaHost {
   public IntConsumer onSuspected = peer -> {};
   boolean saturated;
   int primaries;
+  int leftOut;
 
   /** Set by a log keeper that takes no entry at all. It still answers takeovers. */
   public boolean isOverItsBound;
@@ -189,6 +190,11 @@ public final class ReplicaHost {
 
   public void alarm(int partition, String what) {
     parts.env().log(Environment.Level.ALARM, "partition " + partition + " " + what);
+  }
+
+  /** Whether the primaries of most of its other replicas do not wait for it. */
+  public boolean isMostlyLeftOut() {
+    return leftOut > 0 && 2 * leftOut > assignments.replicas().size() - primaries;
   }
 
   /** How many of its replicas it leads. */
