@@ -73,6 +73,7 @@ One file for each design decision: the problem, the options tried with their num
 - [A node's death under overload](death-under-overload.md)
 - [A machine that stays too slow](slow-machines.md)
 - [One rule for slow, busy and returning machines](one-rule-for-slow-machines.md)
+- [Leaving backups out](leaving-backups-out.md)
 
 ## Services and stores
 

@@ -25,7 +25,10 @@ public record Proposal(
    * Whether it keeps every member of a configuration that commits, so that no write waits for it.
    */
   public boolean isRoutineFor(Config config) {
-    return kind == Kind.MEMBERS && config.allowsCommits() && config.dismissed().isEmpty() && subjects.size() >= config.members().size();
+    return kind == Kind.MEMBERS
+        && config.allowsCommits()
+        && config.dismissed().isEmpty()
+        && subjects.size() >= config.members().size();
   }
 
   /** What is asked. */

@@ -55,7 +55,8 @@ final class Proposals {
     if (enough
         && lives.contains(draft.primary())
         && !PartitionFacts.any(lives, life -> !mayBeNamed(life, draft))) {
-      List<Member> leftOut = PartitionFacts.those(draft.staying(), each -> lags(each, lives, draft));
+      List<Member> leftOut =
+          PartitionFacts.those(draft.staying(), each -> lags(each, lives, draft));
       draft.admit(lives, basis);
       for (Member each : leftOut) {
         facts.agenda.reached("manager: a lagging backup is left out");
@@ -69,7 +70,9 @@ final class Proposals {
 
   /** A primary omits a whole member for no other reason, unless it was advised to. */
   private static boolean lags(Member member, List<Member> proposed, Draft draft) {
-    return draft.base.stream() != null && Member.on(member.node(), proposed) == null && !draft.isFilling(member.node());
+    return draft.base.stream() != null
+        && Member.on(member.node(), proposed) == null
+        && !draft.isFilling(member.node());
   }
 
   private boolean areEnoughForOneCopy(List<Member> lives, Draft draft) {

@@ -21,6 +21,7 @@ final class AckTimer {
   private long dueNanos = NEVER;
   private long lastSentIndex;
   private long lastSentNanos;
+  private long tookNanos;
   private boolean wasLate;
 
   AckTimer(Lateness lateness, NodeClock clock) {
@@ -41,11 +42,10 @@ final class AckTimer {
     sentNanos = lastSentNanos;
   }
 
-  void onOtherAck(long ackedIndex) {
-    if (index != 0 && ackedIndex >= index && dueNanos == NEVER) {
-      long otherNanos = clock.turnNanos() - sentNanos;
+  void onOtherAck(long ackedIndex, AckTimer other) {
+    if (index != 0 && ackedIndex >= index) {
       long ownNanos = lateness.quickestNanos() == NEVER ? 0 : lateness.quickestNanos();
-      dueNanos = sentNanos + 2 * otherNanos + ownNanos + MARGIN_NANOS;
+      dueNanos = Math.min(dueNanos, clock.turnNanos() + other.tookNanos + ownNanos + MARGIN_NANOS);
     }
   }
 
@@ -56,7 +56,8 @@ final class AckTimer {
     }
     long now = clock.turnNanos();
     long lateNanos = lateNanos();
-    lateness.onAck(now - sentNanos);
+    tookNanos = now - sentNanos;
+    lateness.onAck(tookNanos);
     if (lateNanos > 0) {
       lateness.onLateAck(now - lateNanos, now);
     }

@@ -134,9 +134,9 @@ public final class Followers implements Iterable<Follower> {
   void compareAcks(Follower acked, boolean timesAnother) {
     for (Follower other : all) {
       if (other != acked && other.ackTimer != null && acked.ackTimer != null) {
-        other.ackTimer.onOtherAck(acked.ackedIndex());
+        other.ackTimer.onOtherAck(acked.ackedIndex(), acked.ackTimer);
         if (timesAnother) {
-          acked.ackTimer.onOtherAck(other.ackedIndex());
+          acked.ackTimer.onOtherAck(other.ackedIndex(), other.ackTimer);
         }
       }
     }

@@ -9,7 +9,9 @@ import org.jspecify.annotations.Nullable;
  * without them, and goes on feeding them as learners. See journal/leaving-backups-out.md.
  */
 public final class LaggingBackups {
-  /** A single ack may be this late. Leaving its sender out and taking it back costs about as much. */
+  /**
+   * A single ack may be this late. Leaving its sender out and taking it back costs about as much.
+   */
   private static final long LATE_NANOS = 40_000_000;
 
   private final Primary primary;
