@@ -4,16 +4,12 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.PartitionState.Completed;
 import dev.understudy.state.copy.Snapshots;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What a primary asks of one partition's state, whichever log its entries are applied from. */
 public interface PartitionCalls {
   boolean exists();
-
-  /** What the loop uses of it. See {@link dev.understudy.env.Warmable#listParts}. */
-  void listParts(List<Object> found);
 
   /** The partition's last entry that has been given to be applied, or that is stored. */
   long appliedIndex();

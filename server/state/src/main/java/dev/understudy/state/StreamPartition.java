@@ -6,7 +6,6 @@ import dev.understudy.state.PartitionState.Completed;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.runs.RunState;
 import dev.understudy.state.streams.StreamState;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,14 +26,6 @@ record StreamPartition(PartitionHandle stream, int partition) implements Partiti
   @Override
   public boolean exists() {
     return stream.exists();
-  }
-
-  @Override
-  public void listParts(List<Object> found) {
-    RunState state = stateIfUsed();
-    if (state != null) {
-      state.listParts(found);
-    }
   }
 
   @Override

@@ -3,7 +3,6 @@ package dev.understudy.node.calls;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.replica.Caller;
 import dev.understudy.node.replica.Replicas;
-import dev.understudy.node.replica.RequestHints;
 import dev.understudy.node.replica.admission.ResultSizes;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.CallMessage.Request;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class Calls {
   final NodeParts parts;
   final Replicas replicas;
-  final RequestHints hints;
+
   final Locator locator;
   final Warnings warnings = new Warnings();
   final Shares shares = new Shares();
@@ -64,7 +63,7 @@ public final class Calls {
             command -> CallPeek.isAboutEvents(command) ? EventQuery.NAME : keyOf.apply(command),
             parts.env().nanos());
     floodGate = new FloodGate(parts.env(), parts.clock());
-    hints = new RequestHints(replicas.host);
+
     locator = new Locator(parts.clock(), replicas);
     replicas.whenSuspecting(warnings::onSuspected);
     relay = new Relay(parts, replicas::onNotGreetedBy);

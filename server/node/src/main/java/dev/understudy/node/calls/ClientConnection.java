@@ -85,7 +85,7 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
         partitions[count++] = request.partition();
       }
     }
-    calls.hints.expect(partitions, count);
+    calls.replicas.readAhead.expect(partitions, count);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.understudy.node.replica;
 
-import dev.understudy.env.Warmable;
 import dev.understudy.node.replica.admission.Admission;
 import dev.understudy.node.replica.due.StrandedCalls;
 import dev.understudy.node.replica.due.SystemWork;
@@ -10,16 +9,13 @@ import dev.understudy.protocol.Entries;
 import dev.understudy.state.PartitionCalls;
 import dev.understudy.state.Stop;
 import java.nio.charset.StandardCharsets;
-import java.util.Collections;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One partition in one term of its primary: its calls, and its own numbering of their entries.
  * Indexes here are the partition's, which need not be those of the primary's log.
  */
-public abstract sealed class LedPartition extends Warmable
-    permits LonePartition, PartitionInStream {
+public abstract sealed class LedPartition permits LonePartition, PartitionInStream {
   public final Replicas node;
   public final Primary primary;
   public final int number;
@@ -44,19 +40,6 @@ public abstract sealed class LedPartition extends Warmable
     writes = new Writes(this);
     strandedCalls = new StrandedCalls(this);
     reads = new Reads(this);
-  }
-
-  @Override
-  protected void listParts(List<Object> found) {
-    Collections.addAll(found, writes, state);
-    listOwnParts(found);
-    state.listParts(found);
-  }
-
-  final void listOwnParts(List<Object> found) {
-    found.add(allowance);
-    writes.listParts(found);
-    reads.listParts(found);
   }
 
   /** What callers are told in place of an answer, if anything. */

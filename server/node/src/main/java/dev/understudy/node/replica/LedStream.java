@@ -57,10 +57,6 @@ final class LedStream implements LedPartitions {
     return inUse.use(partition);
   }
 
-  @Nullable PartitionInStream ifInUse(int partition) {
-    return inUse.ifInUse(partition);
-  }
-
   @Override
   public void onNewWork(Consumer<LedPartition> action) {
     inUse.all().toList().forEach(action);

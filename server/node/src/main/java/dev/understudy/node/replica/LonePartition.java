@@ -155,7 +155,9 @@ final class LonePartition extends LedPartition implements LedPartitions {
 
   @Override
   public void listParts(List<Object> found) {
-    listOwnParts(found);
+    found.add(allowance);
+    writes.listParts(found);
+    reads.listParts(found);
   }
 
   @Override

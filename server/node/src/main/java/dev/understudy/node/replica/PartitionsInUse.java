@@ -74,11 +74,6 @@ final class PartitionsInUse {
     return found == null ? wake(at, node.parts.state().inStream(partition), partition) : found;
   }
 
-  @Nullable PartitionInStream ifInUse(int partition) {
-    int at = numbers.indexOf(partition);
-    return at < 0 ? null : used[at];
-  }
-
   private PartitionInStream wake(int at, PartitionCalls.InStream state, int partition) {
     long untilMillis = isBlank(state) ? SystemWork.NEVER : idleUntilMillis[at];
     PartitionInStream woken = new PartitionInStream(stream, partition, state, untilMillis);

@@ -95,12 +95,6 @@ final class StagedRuns {
     return page;
   }
 
-  /** Reads where the next run goes in the page with that number. The caller must keep the sum. */
-  int warm(int number) {
-    Page page = pages.get(number);
-    return page.bytes[Math.min(page.length, PAGE_BYTES - 1)];
-  }
-
   /** Queues the runs of the page with that number. */
   void release(int number) {
     Page page = pages.get(number);

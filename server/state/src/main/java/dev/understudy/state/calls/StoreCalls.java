@@ -137,11 +137,6 @@ public final class StoreCalls {
     Collections.addAll(found, this, track, held);
   }
 
-  /** For the loop. The caller must keep the sum. */
-  public long warmForApplying() {
-    return stagedPage == 0 ? track.mark() : shared.stagedRuns.warm(stagedPage);
-  }
-
   private void listWorkerParts(List<Object> found) {
     found.add(this);
     backing.listParts(found);

@@ -219,11 +219,6 @@ public final class RunState implements LiveState {
     calls.listLoopParts(found);
   }
 
-  /** Reads what applying uses on the loop. The caller must keep the sum. */
-  public long warm() {
-    return appliedIndex + calls.warmForApplying();
-  }
-
   @Override
   public boolean isBusy() {
     return awaited != null || worker.busy.holdsBack(onReady);

@@ -1,6 +1,5 @@
 package dev.understudy.state.streams;
 
-import dev.understudy.env.Warmer;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.Section;
@@ -29,7 +28,7 @@ public final class PartitionStates {
   // These are by a partition's place in the stream.
   private final @Nullable RunState[] states;
   private final long[] terms;
-  private final Warmer warmer = new Warmer();
+
   private final BitSet changed = new BitSet();
 
   /** The one that partitions join when they are first used. */
@@ -90,17 +89,6 @@ public final class PartitionStates {
 
   Stream<RunState> used() {
     return Arrays.stream(states).filter(Objects::nonNull);
-  }
-
-  /** Fetches the partitions of those sections into the processor's cache, side by side. */
-  void expect(List<Section> sections) {
-    long sum = 0;
-    for (int i = 0; i < sections.size(); i++) {
-      int place = numbers.indexOf(sections.get(i).partition());
-      RunState state = place < 0 ? null : states[place];
-      sum += state == null ? 0 : state.warm();
-    }
-    warmer.keep(sum);
   }
 
   /** Says whether the section fits its partition. A replay passes over what that has already. */

@@ -269,7 +269,7 @@ public final class StreamState implements LiveState {
     if (position.index() >= reached.index()) {
       reached = position;
     }
-    partitions.expect(entry.sections());
+
     for (Section section : entry.sections()) {
       if (!partitions.numbers.contains(section.partition())) {
         throw new IllegalStateException(
