@@ -179,8 +179,11 @@ final class StreamFaults {
         left &= ~own;
       }
     }
-    if (left != 0 && rules.contains(StreamRules.Rule.LEFTOVERS_WAIT)) {
-      state.begin(new Fleet.Stream(left, 0, 0, 0, Fleet.Config.of(version, 0)));
+    // Nobody knows which of them shared a stream, so each waits alone.
+    for (int partition = 0; partition < bounds.partitions(); partition++) {
+      if (Sets.has(left, partition) && rules.contains(StreamRules.Rule.LEFTOVERS_WAIT)) {
+        state.begin(new Fleet.Stream(Sets.only(partition), 0, 0, 0, Fleet.Config.of(version, 0)));
+      }
     }
     return state;
   }

@@ -79,7 +79,9 @@ final class Repairs {
 
   /** Starts moving a whole partition's replica, if a copy can be admitted now. */
   void tryMove(Draft draft, int from, NodeView to) {
-    if (facts.agenda.now() >= facts.mayLearnAtNanos(draft, to) && startCopy(draft, to)) {
+    if (facts.agenda.now() >= facts.mayLearnAtNanos(draft, to)
+        && !SiblingLoops.isBesideABetterLoop(to.node(), draft)
+        && startCopy(draft, to)) {
       draft.outgoing = from;
     }
   }

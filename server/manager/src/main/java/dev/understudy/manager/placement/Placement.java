@@ -247,7 +247,7 @@ public final class Placement {
 
   /** For a layout. In a move between two holders, they change places. */
   List<Move> corrections() {
-    Plan plan = new Plan(holdings, Integer.MAX_VALUE, any -> true, any -> true);
+    Plan plan = new Plan(holdings);
     new FirstPrimaries(holdings, plan).balance();
     ReplicaMoves replicas = new ReplicaMoves(holdings, choice, plan, 0);
     replicas.spread();

@@ -16,13 +16,25 @@ final class Plan {
 
   private final Holdings holdings;
   private final int limit;
+  private final boolean isLayout;
   private final IntPredicate movable;
   private final IntPredicate calm;
   private final Map<Integer, Move> moves = new LinkedHashMap<>();
   private final List<Runnable> undo = new ArrayList<>();
   private int probes;
 
+  /** For a layout, whose moves need no copies. */
+  Plan(Holdings holdings) {
+    this(holdings, Integer.MAX_VALUE, any -> true, any -> true, true);
+  }
+
   Plan(Holdings holdings, int limit, IntPredicate movable, IntPredicate calm) {
+    this(holdings, limit, movable, calm, false);
+  }
+
+  private Plan(
+      Holdings holdings, int limit, IntPredicate movable, IntPredicate calm, boolean isLayout) {
+    this.isLayout = isLayout;
     this.calm = calm;
     this.holdings = holdings;
     this.limit = limit;
@@ -55,6 +67,9 @@ final class Plan {
    * leaves the receiver within that fill.
    */
   boolean copy(Copyset copyset, Holder from, Holder to, double mostLoad, double mostFill) {
+    if (!isLayout && to.crowding(copyset.holders) == Crowding.SAME_MACHINE) {
+      return false; // Both would hold it until the copy is whole, and only one of them may.
+    }
     IntPredicate fits = holdings.disks.fitting(copyset.holders, to, mostFill);
     int partition =
         firstMovable(copyset, each -> holdings.load(each) <= mostLoad && fits.test(each));

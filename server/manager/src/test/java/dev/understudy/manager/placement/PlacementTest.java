@@ -68,6 +68,22 @@ class PlacementTest {
     assertTrue(uneven.replicas().getMin() > 0);
   }
 
+  /** The managers dismiss such a learner, so the move would be begun again for ever. */
+  @Test
+  void noCopyGoesToAnotherLoopOfAMachineThatHasOne() {
+    ModelFleet fleet = new ModelFleet(sites(5, 5, 1), 40, 4, 8);
+    for (int machine = 0; machine < 5; machine++) {
+      fleet.add(NodeIds.of(machine, 1), machine);
+    }
+    List<Move> moves = fleet.placement.moves(40, partition -> true);
+    assertTrue(moves.size() > 0);
+    for (Move move : moves) {
+      for (int holder : fleet.members[move.partition()]) {
+        assertTrue(NodeIds.machine(holder) != NodeIds.machine(move.to()), move.toString());
+      }
+    }
+  }
+
   @Test
   void aLostRackIsSpreadOverPeersAndRebuiltWithoutManyNewOnes() {
     ModelFleet fleet = fleet(400, 8, 30_000);
