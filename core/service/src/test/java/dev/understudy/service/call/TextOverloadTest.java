@@ -102,14 +102,14 @@ class TextOverloadTest {
   }
 
   record OtherFields(Store store) implements Pages {
-    record Stored(long id, Text text) {}
+    record Renamed(long id, Text text) {}
 
     @Override
     public List<Note> add(String user) {
       return List.of();
     }
 
-    public List<Stored> add(Text user) {
+    public List<Renamed> add(Text user) {
       return List.of();
     }
   }
