@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +33,10 @@ final class Dispatcher implements NodeConnection.Listener {
   private static final int MAX_REISSUES = 3;
 
   private static final String BEHIND_FAILURE = "an earlier call on this key failed";
+
+  /** A lambda that a failover first made would keep its calls waiting. */
+  private static final Comparator<Lane> OLDEST_FIRST =
+      Comparator.comparingLong(Lane::waitingSinceNanos);
 
   final TimeSurvey survey;
   final TimePoll poll;
@@ -392,15 +395,26 @@ final class Dispatcher implements NodeConnection.Listener {
     if (news) {
       survey.onRoutes(partitions);
     }
-    Stream<Lane> affected =
-        lanes.size() < partitions.size()
-            ? lanes.values().stream().filter(lane -> partitions.contains(lane.partition))
-            : partitions.stream().mapToObj(lanes::get).filter(Objects::nonNull);
+    List<Lane> affected = new ArrayList<>();
+    if (lanes.size() < partitions.size()) {
+      for (Lane lane : lanes.values()) {
+        if (partitions.contains(lane.partition)) {
+          affected.add(lane);
+        }
+      }
+    } else {
+      for (int at = 0; at < partitions.size(); at++) {
+        Lane lane = lanes.get(partitions.at(at));
+        if (lane != null) {
+          affected.add(lane);
+        }
+      }
+    }
     // Each is sent at once, and the node runs them in that order.
-    affected
-        .sorted(Comparator.comparingLong(Lane::waitingSinceNanos))
-        .toList()
-        .forEach(lane -> onAnswer(lane, news, false));
+    affected.sort(OLDEST_FIRST);
+    for (Lane lane : affected) {
+      onAnswer(lane, news, false);
+    }
   }
 
   private void onAnswer(Lane lane, boolean news, boolean clueless) {

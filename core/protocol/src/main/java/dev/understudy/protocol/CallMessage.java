@@ -202,7 +202,11 @@ public sealed interface CallMessage {
           .with(40, Share.class)
           .with(80, Suspected.class)
           .with(81, AskForSuspects.class)
-          .with(82, StreamLocated.class)
+          .with(
+              82,
+              StreamLocated.class,
+              LocateCodecs::encodeStreamLocated,
+              LocateCodecs::decodeStreamLocated)
           .with(90, AskBearings.class)
           .with(91, Bearings.class)
           .frozen(92, AskEarlierTime.class, (m, out) -> {}, in -> new AskEarlierTime())

@@ -2,8 +2,10 @@ package dev.understudy.protocol;
 
 import dev.understudy.protocol.CallMessage.Locate;
 import dev.understudy.protocol.CallMessage.Located;
+import dev.understudy.protocol.CallMessage.StreamLocated;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -26,12 +28,41 @@ final class LocateCodecs {
     Route route = answer.route();
     out.putSigned(answer.partition()).putBoolean(route != null);
     if (route != null) {
-      out.putSigned(route.version()).putSigned(route.primary()).putVar(route.backups().size());
-      for (int backup : route.backups()) {
-        out.putSigned(backup);
-      }
+      encodeRoute(route, out);
     }
     NodeAddress.encode(answer.addresses(), out);
+  }
+
+  private static void encodeRoute(Route route, Encoder out) {
+    out.putSigned(route.version()).putSigned(route.primary()).putVar(route.backups().size());
+    for (int backup : route.backups()) {
+      out.putSigned(backup);
+    }
+  }
+
+  static void encodeStreamLocated(StreamLocated answer, Encoder out) {
+    encodeRoute(answer.route(), out);
+    NodeAddress.encode(answer.addresses(), out);
+    out.putVar(answer.partitions().runs().size());
+    for (PartitionRanges.Run run : answer.partitions().runs()) {
+      out.putVar(run.first()).putVar(run.count());
+    }
+  }
+
+  static StreamLocated decodeStreamLocated(Decoder in) {
+    Route route = decodeRoute(in);
+    List<NodeAddress> addresses = NodeAddress.decode(in);
+    List<PartitionRanges.Run> runs = new ArrayList<>();
+    for (int left = in.getCount(), before = 0; left > 0; left--) {
+      PartitionRanges.Run run = new PartitionRanges.Run(in.getVarInt(), in.getVarInt(), before);
+      before += run.count();
+      runs.add(run);
+    }
+    try {
+      return new StreamLocated(route, addresses, new PartitionRanges(runs));
+    } catch (IllegalArgumentException unsound) {
+      throw new MalformedException(String.valueOf(unsound.getMessage()));
+    }
   }
 
   static Located decodeLocated(Decoder in) {

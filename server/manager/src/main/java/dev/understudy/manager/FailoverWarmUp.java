@@ -24,7 +24,6 @@ import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,9 +49,9 @@ final class FailoverWarmUp implements ClusterState.Listener {
   private final Planner planner;
   private long index;
 
-  FailoverWarmUp(Environment env, byte[] schema) {
+  FailoverWarmUp(Environment env, byte[] schema, boolean inStreams) {
     state = new ClusterState(env::nanos, this);
-    layOut(schema);
+    layOut(schema, inStreams);
     agenda = new Agenda(env);
     judges = HealthJudges.of(new Fleet(state, agenda, life -> null, 1));
     pusher = new ConfigPusher(state, agenda, judges.fleet(), 1, 1, state::charter, () -> 1);
@@ -94,7 +93,8 @@ final class FailoverWarmUp implements ClusterState.Listener {
 
   /** Encodes and decodes what a leader and its nodes say to each other in a failure. */
   private void exchangeMessages(List<Suspicion> lost) {
-    List<Config> configs = IntStream.range(0, CONFIGS_PER_PUSH).mapToObj(state::config).toList();
+    List<Config> configs =
+        state.plan().numbers().limit(CONFIGS_PER_PUSH).mapToObj(state::config).toList();
     List<NodeAddress> addresses = state.addresses(configs);
     List<ReportMessage> messages =
         List.of(
@@ -140,9 +140,12 @@ final class FailoverWarmUp implements ClusterState.Listener {
     }
   }
 
-  private void layOut(byte[] schema) {
+  private void layOut(byte[] schema, boolean inStreams) {
     Outcomes founding = new Outcomes();
-    founding.plan = new ClusterPlan(PARTITIONS, 3, NODES);
+    founding.plan =
+        inStreams
+            ? new ClusterPlan(2 * PARTITIONS, 3, NODES).withoutStreams().with(PARTITIONS)
+            : new ClusterPlan(PARTITIONS, 3, NODES);
     founding.newSchemas.add(schema);
     founding.enabledSchema = schema;
     for (int node = 0; node < NODES; node++) {

@@ -152,7 +152,8 @@ public final class Manager {
 
   private void rehearse(int times, byte[] schema) {
     if (times > 0) {
-      new FailoverWarmUp(env, schema).run(times % 2 == 0, () -> rehearse(times - 1, schema));
+      new FailoverWarmUp(env, schema, state.hasStreams())
+          .run(times % 2 == 0, () -> rehearse(times - 1, schema));
     }
   }
 

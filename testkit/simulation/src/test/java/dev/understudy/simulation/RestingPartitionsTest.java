@@ -24,7 +24,7 @@ class RestingPartitionsTest {
   private static final List<String> KEYS = IntStream.range(0, 30).mapToObj(n -> "k" + n).toList();
 
   /** Long enough for a partition to rest. */
-  private static final int IDLE_SECONDS = 14;
+  private static final int IDLE_SECONDS = 64;
 
   private static long rests(HeapRig rig) {
     return rig.world.coverage().counts().getOrDefault("a partition of a stream rests", 0L);
@@ -47,14 +47,14 @@ class RestingPartitionsTest {
   @Test
   void aTimerWakesItsPartitionOnTime() {
     try (HeapRig rig = HeapRig.inStreams(Services.bind(Bell.InAStore.class), PARTITIONS)) {
-      List<Object> setMillis = forEachKey(rig, key -> rig.send("set", key, "late", 30_000L));
+      List<Object> setMillis = forEachKey(rig, key -> rig.send("set", key, "late", 80_000L));
 
       rig.run(IDLE_SECONDS);
       long rested = rests(rig);
       rig.run(20);
 
       assertTrue(rested > KEYS.size() / 2 && rested <= KEYS.size(), rested + " have rested");
-      assertRangOnTime(rig, setMillis, 30_000);
+      assertRangOnTime(rig, setMillis, 80_000);
     }
   }
 
@@ -80,7 +80,7 @@ class RestingPartitionsTest {
 
       // The backups have yet to hear of the last commit.
       rig.nodes.get(0).kill();
-      KEYS.forEach(key -> rig.send("now", key));
+      forEachKey(rig, key -> rig.send("now", key));
       rig.run(25);
 
       assertRangOnTime(rig, setMillis, 20_000);

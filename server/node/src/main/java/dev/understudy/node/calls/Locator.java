@@ -110,7 +110,9 @@ final class Locator {
     Waiting waiting = byNumber.remove(number);
     if (waiting != null) {
       questions -= waiting.ofPartitions.size() + waiting.ofStream.size();
-      waiting.ofStream.forEach(asker -> tellOfStream(waiting.known.partitions().first(), asker));
+      for (Asker asker : waiting.ofStream) {
+        tellOfStream(waiting.known.partitions().first(), asker);
+      }
       Located answer = newsSince(waiting.known);
       for (Question each : waiting.ofPartitions) {
         each.asker.sender.accept(

@@ -18,7 +18,8 @@ final class PartitionsInUse {
   /** What waking a partition takes of a sweep's budget, where letting one rest takes 1. */
   static final int WAKING_COST = 32;
 
-  private static final byte IDLE_SWEEPS = 10;
+  /** Waking costs about as much as a write, and what rests leaves old garbage. */
+  private static final byte IDLE_SWEEPS = 60;
 
   /** A partition is woken so long before its time, which is more than lies between two sweeps. */
   private static final long AHEAD_MILLIS = 3000;
@@ -147,6 +148,7 @@ final class PartitionsInUse {
     long soonMillis = node.parts.clock().steadyMillis() + AHEAD_MILLIS;
     long oldMillis = node.parts.clock().turnNanos() / 1_000_000 - idWindowMillis;
     boolean wakes = stream.mayWake();
+    boolean mayHaveWork = node.hasOwnWork() || stream.primary.replica.config().forcedAt() != 0;
     int left = budget;
     for (; left > 0 && isSweeping(); place++) {
       PartitionInStream partition = used[place];
@@ -155,7 +157,7 @@ final class PartitionsInUse {
       } else if (wakes) {
         boolean hasOldIds =
             freesIds && !withoutIds.get(place) && lastNumberedMillis(place) < oldMillis;
-        if (hasOldIds || idleUntilMillis[place] <= soonMillis) {
+        if (hasOldIds || (mayHaveWork && idleUntilMillis[place] <= soonMillis)) {
           left -= visit(place, hasOldIds);
         }
       }
