@@ -36,21 +36,42 @@ final class Gifts {
   /** Less lateness is no reason to keep a partition. */
   private static final long SLIGHTLY_LATE_MICROS = 20_000;
 
+  private static final long LONG_QUEUE_MICROS = 300_000;
+
+  /** By then peers that were swamped at the same moment are never idle. */
+  private static final long STUCK_NANOS = 1_500_000_000L;
+
   private final ReplicaHost host;
   private final Map<Integer, Receiver> peers;
   private final Map<Integer, Long> askedNanos = new HashMap<>();
+  private MoveRule.Giver giver = new MoveRule.Giver(new Load(0, 0, 0, 0), 0, false);
+  private long longSinceNanos;
 
   Gifts(ReplicaHost host, Map<Integer, Receiver> peers) {
     this.host = host;
     this.peers = peers;
+    longSinceNanos = host.parts.env().nanos();
+  }
+
+  void onTick(Load own, long now) {
+    long sum = 0;
+    for (Receiver peer : peers.values()) {
+      sum += peer.told().workMicros();
+    }
+    longSinceNanos = own.queueMicros() < LONG_QUEUE_MICROS ? now : longSinceNanos;
+    giver = new MoveRule.Giver(own, sum / Math.max(1, peers.size()), now - longSinceNanos >= STUCK_NANOS);
+  }
+
+  /** What a share of 1 stands for. */
+  long fullWorkMicros() {
+    return giver.fullWorkMicros();
   }
 
   /** What calls would gain at the best peer. */
-  double bestGainMillis(Load own) {
-    long usual = usualWorkMicros();
+  double bestGainMillis() {
     double best = Double.NEGATIVE_INFINITY;
     for (Receiver peer : peers.values()) {
-      best = Math.max(best, peer.ruleFrom(own, usual).gainMillis(0));
+      best = Math.max(best, peer.ruleFrom(giver).gainMillis(0));
     }
     return best;
   }
@@ -61,16 +82,15 @@ final class Gifts {
    * @param troubledNanos a peer must have answered since then. When all are swamped at once, each
    *     reads the others' figures late, and takes itself for the only one.
    */
-  long shed(Load own, long wantedMicros, long troubledNanos, long now) {
-    List<Primary> movable = movable(own, now);
+  long shed(long wantedMicros, long troubledNanos, long now) {
+    List<Primary> movable = movable(now);
     movable.removeIf(primary -> workOf(primary) == 0);
     movable.sort(Comparator.comparingLong(primary -> -workOf(primary)));
-    long usual = usualWorkMicros();
     Map<Receiver, List<Integer>> chosen = new LinkedHashMap<>();
     long givenMicros = 0;
     int count = 0;
     for (Primary primary : movable) {
-      Receiver to = bestFor(primary, own, usual, troubledNanos);
+      Receiver to = bestFor(primary, troubledNanos);
       if (to != null) {
         give(primary, to, chosen.computeIfAbsent(to, unused -> new ArrayList<>()), now);
         givenMicros += workOf(primary);
@@ -79,12 +99,12 @@ final class Gifts {
         }
       }
     }
-    chosen.forEach((to, partitions) -> ask(to, partitions, Math.max(1, own.queueMicros() / 1000)));
+    chosen.forEach((to, partitions) -> ask(to, partitions, Math.max(1, giver.load().queueMicros() / 1000)));
     return givenMicros;
   }
 
   private @Nullable Receiver bestFor(
-      Primary primary, Load own, long usualWorkMicros, long troubledNanos) {
+      Primary primary, long troubledNanos) {
     Receiver best = null;
     double most = 0;
     for (Follower follower : primary.followers) {
@@ -93,8 +113,8 @@ final class Gifts {
           && peer.link.answeredSince(troubledNanos)
           && couldLead(peer, primary)
           && peer.givenPrimaries()
-              <= own.primaries() / FIRST_STEP_DIVISOR + peer.told().primaries() / 2) {
-        double gain = peer.ruleFrom(own, usualWorkMicros).gainMillis(workOf(primary));
+              <= giver.load().primaries() / FIRST_STEP_DIVISOR + peer.told().primaries() / 2) {
+        double gain = peer.ruleFrom(giver).gainMillis(workOf(primary));
         best = gain > most ? peer : best;
         most = Math.max(most, gain);
       }
@@ -103,19 +123,18 @@ final class Gifts {
   }
 
   /** Gives a peer that has asked for that many primaries a step towards them. */
-  void even(Load own, Receiver to, int wanted, long now) {
+  void even(Receiver to, int wanted, long now) {
     int most =
-        Math.min(Math.min(wanted, MOST_AT_ONCE), (own.primaries() - to.told().primaries()) / 2);
-    long leftMicros = Math.max(SLIGHT_WORK_MICROS, own.workMicros() / FIRST_STEP_DIVISOR);
+        Math.min(Math.min(wanted, MOST_AT_ONCE), (giver.load().primaries() - to.told().primaries()) / 2);
+    long leftMicros = Math.max(SLIGHT_WORK_MICROS, giver.load().workMicros() / FIRST_STEP_DIVISOR);
     leftMicros = Math.max(leftMicros, to.told().workMicros() / GROWTH_DIVISOR);
-    long usual = usualWorkMicros();
     List<Integer> chosen = new ArrayList<>();
-    for (Primary primary : movable(own, now)) {
+    for (Primary primary : movable(now)) {
       long work = workOf(primary);
       if (chosen.size() < most
           && (work <= leftMicros || chosen.isEmpty())
           && couldLead(to, primary)
-          && to.ruleFrom(own, usual).mayEven(work)) {
+          && to.ruleFrom(giver).mayEven(work)) {
         give(primary, to, chosen, now);
         leftMicros -= work;
       }
@@ -125,7 +144,7 @@ final class Gifts {
     }
   }
 
-  private List<Primary> movable(Load own, long now) {
+  private List<Primary> movable(long now) {
     askedNanos.values().removeIf(asked -> now - asked >= ASKED_NANOS);
     List<Primary> movable = new ArrayList<>();
     for (Replica replica : host.assignments.replicas()) {
@@ -134,7 +153,7 @@ final class Gifts {
           && primary.canCommit()
           && replica.config().successor() == NodeIds.NONE
           && !askedNanos.containsKey(replica.partition)
-          && !hasALateMember(primary, own)) {
+          && !hasALateMember(primary)) {
         movable.add(primary);
       }
     }
@@ -142,12 +161,12 @@ final class Gifts {
   }
 
   /** A handover waits for every member several times, and a commit only once. */
-  private boolean hasALateMember(Primary primary, Load own) {
+  private boolean hasALateMember(Primary primary) {
     for (Follower follower : primary.followers) {
       Receiver peer = peers.get(follower.link.peer());
       if (follower.isRequired()
           && peer != null
-          && peer.lateMicros() > Math.max(SLIGHTLY_LATE_MICROS, own.queueMicros())) {
+          && peer.lateMicros() > Math.max(SLIGHTLY_LATE_MICROS, giver.load().queueMicros())) {
         return true;
       }
     }
@@ -180,12 +199,4 @@ final class Gifts {
     return host.work.microsPerSecond(primary);
   }
 
-  /** What its peers lead, on average. */
-  long usualWorkMicros() {
-    long sum = 0;
-    for (Receiver peer : peers.values()) {
-      sum += peer.told().workMicros();
-    }
-    return sum / Math.max(1, peers.size());
-  }
 }

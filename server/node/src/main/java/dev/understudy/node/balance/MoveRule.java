@@ -6,10 +6,8 @@ import dev.understudy.node.link.PeerMessage.Load;
  * Judges the move of some work from one node's primaries to another's. A node's load is the share
  * of its busiest thread. The journal's one-rule-for-slow-machines.md has the reasons for the
  * numbers.
- *
- * @param usualWorkMicros what the giver's peers lead, on average
  */
-record MoveRule(Load from, Load to, long usualWorkMicros) {
+record MoveRule(Giver giver, Load to) {
   /** A turn of an idle loop. Turns grow with the load, as each takes what came during the last. */
   private static final double TURN_MILLIS = 5;
 
@@ -33,14 +31,32 @@ record MoveRule(Load from, Load to, long usualWorkMicros) {
   /** A node with a longer queue has no room, however much longer another's is. */
   private static final long SHORT_QUEUE_MICROS = 40_000;
 
+  /** A stuck giver tries a peer whose queue is this small a part of its own. */
+  private static final int SHORTER_DIVISOR = 4;
+
+  private static final double SMALL_COST = 0.1;
+
+  /**
+   * The node that the work leaves.
+   *
+   * @param usualWorkMicros what its peers lead, on average
+   * @param isStuck whether its queue has stayed very long
+   */
+  record Giver(Load load, long usualWorkMicros, boolean isStuck) {
+    /** A node that leads little is busy as a backup, and that stays with it. */
+    long fullWorkMicros() {
+      return Math.max(1, Math.max(load.workMicros(), usualWorkMicros));
+    }
+  }
+
   /** What each call of that work gains. It is negative for a move that is not worth its pause. */
   double gainMillis(long workMicros) {
-    double here = waitMillis(from, 0);
+    double here = waitMillis(giver.load, 0);
     // A hot partition takes its queue along, so it moves only away from other work.
     double there =
-        waitMillis(to, cost(workMicros)) + share(workMicros) * millis(from.queueMicros());
+        waitMillis(to, cost(workMicros)) + share(workMicros) * millis(giver.load.queueMicros());
     double margin = MARGIN_MILLIS + MARGIN_SHARE * Math.min(here, there);
-    return hasRoom(workMicros) ? here - there - margin : -margin;
+    return hasRoom(workMicros) || isWorthATry(workMicros) ? here - there - margin : -margin;
   }
 
   /**
@@ -49,10 +65,10 @@ record MoveRule(Load from, Load to, long usualWorkMicros) {
    */
   boolean mayEven(long workMicros) {
     double after = load(to) + cost(workMicros);
-    return new MoveRule(to, from, usualWorkMicros).gainMillis(0) < 0
+    return new MoveRule(new Giver(to, giver.usualWorkMicros, false), giver.load).gainMillis(0) < 0
         && to.queueMicros() < SHORT_QUEUE_MICROS
         && (after <= EASY_LOAD
-            || (workAfter(workMicros) <= 1 && after <= Math.max(MOST_TRUSTED_LOAD, load(from))));
+            || (workAfter(workMicros) <= 1 && after <= Math.max(MOST_TRUSTED_LOAD, load(giver.load))));
   }
 
   /** Batches grow with the load, so a thread that is ever idle may have more room than it shows. */
@@ -62,18 +78,25 @@ record MoveRule(Load from, Load to, long usualWorkMicros) {
             || (load(to) < NEVER_IDLE_LOAD && workAfter(workMicros) <= CLEARLY_LESS_WORK));
   }
 
-  /** What the receiver would lead, as a share of what the giver leads now. */
-  private double workAfter(long workMicros) {
-    return (double) (to.workMicros() + workMicros) / (double) Math.max(1, from.workMicros());
+  /** On a fleet of noisy machines, no peer may ever look well. */
+  private boolean isWorthATry(long workMicros) {
+    return giver.isStuck
+        && to.queueMicros() < giver.load.queueMicros() / SHORTER_DIVISOR
+        && load(to) < NEVER_IDLE_LOAD
+        && cost(workMicros) <= SMALL_COST;
   }
 
-  /** A node that leads little is busy as a backup, and that stays with it. */
+  /** What the receiver would lead, as a share of what the giver leads now. */
+  private double workAfter(long workMicros) {
+    return (double) (to.workMicros() + workMicros) / (double) Math.max(1, giver.load.workMicros());
+  }
+
   private double share(long workMicros) {
-    return (double) workMicros / (double) Math.max(1, Math.max(from.workMicros(), usualWorkMicros));
+    return (double) workMicros / (double) giver.fullWorkMicros();
   }
 
   private double cost(long workMicros) {
-    return share(workMicros) * load(from);
+    return share(workMicros) * load(giver.load);
   }
 
   /** The receiver's load once it has that work, until it has said so itself. */

@@ -70,18 +70,19 @@ public final class PrimaryBalancer {
     }
     host.links.announce(own);
     followPeers(elapsedNanos, now);
-    double gainMillis = gifts.bestGainMillis(own);
+    gifts.onTick(own, now);
+    double gainMillis = gifts.bestGainMillis();
     gainSinceNanos = gainMillis <= 0 ? NEVER : Math.min(gainSinceNanos, now);
     count(gainMillis, Math.min(MOST_COUNTED_MILLIS, (double) elapsedNanos / 1e6));
     if (dueShare > 0 && now - steppedNanos >= STEP_NANOS) {
-      shed(own, now);
+      shed(now);
     } else if (arrears == 0) {
       invitations.onCalm(own.primaries(), peers.values(), now);
     }
     for (Receiver peer : peers.values()) {
       int wanted = peer.link.takeInvitation();
       if (wanted > 0) {
-        gifts.even(own, peer, wanted, now);
+        gifts.even(peer, wanted, now);
       }
     }
   }
@@ -89,8 +90,7 @@ public final class PrimaryBalancer {
   /** Syncs do not count, since a write waits for every member's, whoever leads. */
   private Load measure(long elapsedNanos) {
     long tickNanos = parts.timing().tickNanos();
-    long runNanos = Math.max(host.links.gauge.runs.latestNanos(), parts.state().queueNanos());
-    long latestNanos = Math.max(elapsedNanos - tickNanos, runNanos);
+    long latestNanos = Math.max(elapsedNanos - tickNanos, host.links.gauge.queueNanos());
     double weight = (double) Math.min(elapsedNanos, 2 * tickNanos) / SMOOTHING_NANOS;
     queueNanos += Math.min(1, weight) * ((double) latestNanos - queueNanos);
     return new Load(
@@ -134,10 +134,10 @@ public final class PrimaryBalancer {
     }
   }
 
-  private void shed(Load own, long now) {
+  private void shed(long now) {
     steppedNanos = now;
-    double allMicros = (double) Math.max(1, Math.max(own.workMicros(), gifts.usualWorkMicros()));
-    long givenMicros = gifts.shed(own, (long) (dueShare * allMicros), gainSinceNanos, now);
+    double allMicros = (double) gifts.fullWorkMicros();
+    long givenMicros = gifts.shed((long) (dueShare * allMicros), gainSinceNanos, now);
     dueShare = Math.min(0, dueShare - (double) givenMicros / allMicros);
     if (givenMicros > 0) {
       invitations.onShed(now);

@@ -51,14 +51,14 @@ final class Receiver {
   }
 
   /** Judges moves on top of those that it has just been given. */
-  MoveRule ruleFrom(Load giver, long usualWorkMicros) {
+  MoveRule ruleFrom(MoveRule.Giver giver) {
     Load expected =
         new Load(
             (long) Math.max(queueMicros, lateMicros),
-            new MoveRule(giver, told, usualWorkMicros).busyPercentWith(givenWorkMicros),
+            new MoveRule(giver, told).busyPercentWith(givenWorkMicros),
             told.primaries() + givenPrimaries,
             told.workMicros() + givenWorkMicros);
-    return new MoveRule(giver, expected, usualWorkMicros);
+    return new MoveRule(giver, expected);
   }
 
   void onGiven(long workMicros, long now) {

@@ -102,6 +102,7 @@ public final class Calls {
     shares.onHeld(replicas.heldWrites());
     shares.onTick(parts.state().queueNanos(), parts.env().nanos());
     replicas.gauge().onCallWait(shares.waitNanos());
+    floodGate.onTick(replicas.gauge().busyPercent());
     hotKeys.onTick(parts.env().nanos());
     if (!behind.isEmpty()) {
       List<ClientConnection> due = List.copyOf(behind);

@@ -6,20 +6,32 @@ import java.util.ArrayDeque;
 
 /**
  * Lets the calls of flooding keys in a few at a time, while other keys are called too. They share
- * every turn, frame and sync with the others, so no order of work could keep those quick.
+ * every turn, frame and sync with the others, so no order of work could keep those quick. The pace
+ * rises while the node has time to spare, so a key that is merely popular builds no backlog.
  */
 final class FloodGate {
   private static final long STEP_NANOS = 1_000_000;
 
   /** A fraction of what a worker does in a step. See journal/hot-keys.md. */
-  private static final int STEP_COST = 16;
+  private static final int LEAST_STEP_COST = 16;
+
+  private static final int MOST_STEP_COST = 1024;
+
+  /** Beyond this share of the busiest thread, in percent, the others' calls begin to queue. */
+  private static final int BUSY_PERCENT = 80;
+
+  /** In each tick. That share shows a change only after half a second. */
+  private static final double RISE = 1.03;
+
+  private static final double FALL = 0.95;
 
   /** Flooding keys may also have so many calls for each other one, since load is often uneven. */
   private static final int COST_FOR_EACH_OTHER = 2;
 
-  /** What has not been used is kept only so far, unless calls are waiting for it. */
-  private static final int MOST_SAVED_COST = 2 * STEP_COST;
+  /** What has not been used is kept for only so many steps, unless calls are waiting for it. */
+  private static final int MOST_SAVED_STEPS = 2;
 
+  private static final long FORGOTTEN_NANOS = 5_000_000_000L;
   private static final long ALONE_AFTER_NANOS = 100_000_000;
   private static final long MOST_WAITING_BYTES = 4 << 20;
 
@@ -31,11 +43,25 @@ final class FloodGate {
   private long steppedNanos;
   private long credit;
   private boolean stepping;
+  private double stepCost = LEAST_STEP_COST;
+  private boolean hasHeldBack;
 
   FloodGate(Environment env, NodeClock clock) {
     this.env = env;
     this.clock = clock;
   }
+
+  void onTick(int busyPercent) {
+    if (clock.turnNanos() - steppedNanos > FORGOTTEN_NANOS) {
+      stepCost = LEAST_STEP_COST;
+    } else if (busyPercent > BUSY_PERCENT) {
+      stepCost = Math.max(LEAST_STEP_COST, FALL * stepCost);
+    } else if (hasHeldBack) {
+      stepCost = Math.min(MOST_STEP_COST, RISE * stepCost);
+    }
+    hasHeldBack = false;
+  }
+
 
   void onOtherCall() {
     aloneFromNanos = clock.turnNanos() + ALONE_AFTER_NANOS;
@@ -56,7 +82,7 @@ final class FloodGate {
     waiting.add(call);
     waitingBytes += call.heldBytes();
     if (!stepping) {
-      credit = Math.min(credit + earned(), MOST_SAVED_COST);
+      credit = Math.min(credit + earned(), (long) (MOST_SAVED_STEPS * stepCost));
       step();
     }
   }
@@ -64,7 +90,7 @@ final class FloodGate {
   private long earned() {
     long steps = (clock.turnNanos() - steppedNanos) / STEP_NANOS;
     steppedNanos += steps * STEP_NANOS;
-    return steps * STEP_COST;
+    return steps * (long) stepCost;
   }
 
   private void step() {
@@ -78,6 +104,7 @@ final class FloodGate {
     }
     stepping = !waiting.isEmpty();
     if (stepping) {
+      hasHeldBack = true;
       env.reached("a flooding key's calls are paced");
       env.schedule(STEP_NANOS, this::step);
     }

@@ -87,6 +87,11 @@ public final class StrainGauge {
         workMicros);
   }
 
+  /** How long calls have lately waited to be read or run. */
+  public long queueNanos() {
+    return Math.max(Math.max(runs.latestNanos(), callWaitNanos), state.queueNanos());
+  }
+
   /** Of its busiest thread. */
   public int busyPercent() {
     return (int) Math.round(100 * Arrays.stream(busyShares).max().orElse(0));
