@@ -1,5 +1,7 @@
 package dev.understudy.simulation;
 
+import static java.time.Duration.ofMillis;
+import dev.understudy.protocol.operations.Event;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -66,6 +68,37 @@ class BalanceByWaitTest {
       fleet.story.await(() -> fleet.led(2) - fleet.led(1) <= 6);
     }
   }
+
+  @Test
+  void aNodeThatReturnsTakesItsShareInStepsAndTheHistorySaysSo() {
+    try (BusyFleet fleet = new BusyFleet(1, 6)) {
+      fleet.story.nodes().forEach(node -> node.slowWorkers(200_000));
+      fleet.story.stop(0, Machine::kill);
+      fleet.story.run(ofSeconds(1));
+      fleet.story.start(0);
+      fleet.story.await(() -> fleet.led(0) > 0);
+      fleet.story.run(ofMillis(300));
+      assertTrue(fleet.led(0) <= BusyFleet.EVEN_SHARE / 4, fleet.led(0) + " came at once");
+
+      fleet.story.await(() -> fleet.led(0) >= BusyFleet.EVEN_SHARE - 2);
+      fleet.story.run(ofSeconds(3));
+      assertTrue(new StoryOperator(fleet.story).subjectsOf(Event.Kind.RECONFIGURED).contains(0));
+    }
+  }
+
+  @Test
+  void aColdNodeThatReplaysMuchIsNotGivenUp() {
+    try (BusyFleet fleet = new BusyFleet(1, 6)) {
+      fleet.story.stop(0, Machine::kill);
+      fleet.story.run(ofSeconds(15));
+      fleet.story.node(0).scaleProcessorTime(150);
+      fleet.story.start(0);
+      fleet.story.await(() -> fleet.held(0) == 3 * BusyFleet.EVEN_SHARE);
+      assertEquals(0, fleet.story.count(Seen.decidedOn(0, Event.Kind.NODE_BACK)));
+      assertEquals(0, fleet.story.count(Seen.copyReceived()));
+    }
+  }
+
 
   @ParameterizedTest
   @ValueSource(strings = {"rate = 700", "rate = 1020"})

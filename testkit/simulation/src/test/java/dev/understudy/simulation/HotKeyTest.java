@@ -63,6 +63,29 @@ class HotKeyTest {
     }
   }
 
+  @Test
+  void aPopularKeyThatItsNodeHasTimeForBuildsNoBacklog() {
+    try (Story story = new Story(1)) {
+      byte[] unread = story.inbox.contract().method("unread").encode(Story.USER);
+      String other =
+          IntStream.range(0, 1000)
+              .mapToObj(number -> "u" + number)
+              .filter(user -> !user.equals(Story.USER))
+              .filter(user -> story.config(user).primary().node() == story.primary())
+              .findFirst()
+              .orElseThrow();
+      int sent = 0;
+      for (int millis = 0; millis < 3000; millis++) {
+        for (int call = 0; call < 25; call++, sent++) {
+          story.client.client.read(Story.USER, unread, (outcome, body) -> answers++);
+        }
+        story.client.send("unread", other);
+        story.run(Duration.ofMillis(1));
+      }
+      assertTrue(sent - answers < 500, sent - answers + " calls are open");
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"memory, 0", "disk, 1"})
   void aHotKeyIsNamedWithItsRateWhileItIsHot(String store, int streams) {

@@ -35,7 +35,7 @@ public final class Applier implements LogReader {
 
   /** Applies as much as is committed and at hand. */
   void run() {
-    while (canApply() && applyNext()) {}
+    while (canApply() && (replica.isComplete() ? applyNext() : applyInItsSlice())) {}
     if (isFarBehind && (reading || hasTurn)) {
       log.uncacheThrough(replica.commitIndex());
     }
@@ -44,6 +44,17 @@ public final class Applier implements LogReader {
       replica.node.catchUps.replays().leave(this);
       dropReadBack();
     }
+  }
+
+  private boolean applyInItsSlice() {
+    ReplaySlices slices = replica.node.replaySlices;
+    if (!slices.hasTimeFor(replica)) {
+      return false;
+    }
+    long startNanos = replica.node.parts.env().loopNanos();
+    boolean applied = applyNext();
+    slices.onSpent(replica.node.parts.env().loopNanos() - startNanos);
+    return applied;
   }
 
   /** What is still needed of it will be read again. */
@@ -69,7 +80,7 @@ public final class Applier implements LogReader {
 
   /** Whether committed entries are waiting for the disk or for their turn. */
   boolean isReplaying() {
-    return state.appliedIndex() < replica.commitIndex() && (reading || isHeldBack());
+    return state.appliedIndex() < replica.commitIndex() && (reading || isHeldBack() || replica.node.replaySlices.holdsBack(replica));
   }
 
   /** Has its entries read ahead of other partitions', if calls wait for them. */

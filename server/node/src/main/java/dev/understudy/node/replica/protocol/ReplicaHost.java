@@ -49,6 +49,7 @@ public final class ReplicaHost {
   public final WorkMeter work;
   final CatchUps catchUps;
   final ReadBacks readBacks;
+  final ReplaySlices replaySlices;
   public final HeldHistories heldHistories;
   public final GivenUpGate givenUp;
   public final StoppedReplicas stoppedReplicas = new StoppedReplicas(this);
@@ -113,6 +114,7 @@ public final class ReplicaHost {
     heldHistories = new HeldHistories(parts);
     givenUp = new GivenUpGate(this);
     writeDelay = new WriteDelay(parts.clock());
+    replaySlices = new ReplaySlices(parts.env());
     work = new WorkMeter(parts.clock());
     catchUps = owner.catchUps(writeDelay);
     appends = new Appends(this);
