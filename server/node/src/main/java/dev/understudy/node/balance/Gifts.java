@@ -124,6 +124,10 @@ final class Gifts {
 
   /** Gives a peer that has asked for that many primaries a step towards them. */
   void even(Receiver to, int wanted, long now) {
+    if (host.catchUps.isBehind(to.link)) {
+      // Its time is needed for that, as writes have fewer copies meanwhile, or wait for it.
+      return;
+    }
     int most =
         Math.min(Math.min(wanted, MOST_AT_ONCE), (giver.load().primaries() - to.told().primaries()) / 2);
     long leftMicros = Math.max(SLIGHT_WORK_MICROS, giver.load().workMicros() / FIRST_STEP_DIVISOR);

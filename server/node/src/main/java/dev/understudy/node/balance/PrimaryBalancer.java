@@ -31,6 +31,9 @@ public final class PrimaryBalancer {
 
   private static final double SMOOTHING_NANOS = 100e6;
 
+  /** A pause that is over is no queue, so a longer wait counts only if it goes on. */
+  private static final long MOST_SUDDEN_NANOS = 100_000_000L;
+
   /** Each step looks at all that the node leads. */
   private static final long STEP_NANOS = 50_000_000L;
 
@@ -91,6 +94,7 @@ public final class PrimaryBalancer {
   private Load measure(long elapsedNanos) {
     long tickNanos = parts.timing().tickNanos();
     long latestNanos = Math.max(elapsedNanos - tickNanos, host.links.gauge.queueNanos());
+    latestNanos = Math.min(latestNanos, (long) (2 * queueNanos) + MOST_SUDDEN_NANOS);
     double weight = (double) Math.min(elapsedNanos, 2 * tickNanos) / SMOOTHING_NANOS;
     queueNanos += Math.min(1, weight) * ((double) latestNanos - queueNanos);
     return new Load(

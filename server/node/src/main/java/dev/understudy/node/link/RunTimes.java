@@ -23,14 +23,12 @@ public final class RunTimes {
     samples++;
   }
 
-  /** The mean of those that were timed since the last call, or else that call's. */
-  public long latestNanos() {
-    if (samples > 0) {
-      meanNanos = sumNanos / samples;
-      sumNanos = 0;
-      samples = 0;
-    }
-    return medianNanos == 0 ? 0 : meanNanos;
+  /** The mean of those that were timed since the last call. Without any, that call's fades. */
+  long latestNanos() {
+    meanNanos = samples > 0 ? sumNanos / samples : meanNanos * 3 / 4;
+    sumNanos = 0;
+    samples = 0;
+    return meanNanos;
   }
 
   /** It is forgotten once no write has run for a while. */

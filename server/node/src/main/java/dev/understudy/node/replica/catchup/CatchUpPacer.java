@@ -133,6 +133,11 @@ public final class CatchUpPacer implements CatchUps {
     return peer.joins.isTurnOf(learner, spanNanos / peer.mostReturning);
   }
 
+  @Override
+  public boolean isBehind(Link peer) {
+    return peers.containsKey(peer.peer());
+  }
+
   /** Has it wait for its turn to be sent the entries from that place in the log on. */
   void join(Sender sender, long place) {
     peerAt(sender.link()).turns.join(sender, place);

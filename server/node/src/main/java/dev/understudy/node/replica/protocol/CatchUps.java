@@ -23,6 +23,9 @@ public interface CatchUps {
 
   boolean isTurnToJoin(Follower learner);
 
+  /** Whether that peer has yet to catch up on some log that this node leads, or to rejoin. */
+  boolean isBehind(Link peer);
+
   Feed feed(Follower follower);
 
   GapSource gapSource(Replica replica, Link link);

@@ -47,7 +47,7 @@ public final class ReplicaHost {
   public final Appends appends;
   public final WriteDelay writeDelay;
   public final WorkMeter work;
-  final CatchUps catchUps;
+  public final CatchUps catchUps;
   final ReadBacks readBacks;
   final ReplaySlices replaySlices;
   public final HeldHistories heldHistories;
