@@ -12,9 +12,12 @@ import java.util.Set;
 final class ReplaySlices {
   private static final long SLICE_NANOS = 10_000_000;
 
+  private static final long LASTING_NANOS = 250_000_000;
+
   private final Environment env;
   private final Set<Replica> waiting = new LinkedHashSet<>();
   private long spentNanos;
+  private long waitingSinceNanos;
   private boolean isResuming;
   private boolean isRefillDue;
 
@@ -26,6 +29,7 @@ final class ReplaySlices {
   boolean hasTimeFor(Replica replica) {
     boolean has = spentNanos < SLICE_NANOS && (isResuming || waiting.isEmpty());
     if (!has) {
+      waitingSinceNanos = waiting.isEmpty() && !isResuming ? env.nanos() : waitingSinceNanos;
       waiting.add(replica);
       refillSoon();
     }
@@ -34,6 +38,11 @@ final class ReplaySlices {
 
   boolean holdsBack(Replica replica) {
     return !waiting.isEmpty() && waiting.contains(replica);
+  }
+
+  /** Whether the node has had no time to spare for a while, though its turns are short. */
+  boolean isBehind() {
+    return !waiting.isEmpty() && env.nanos() - waitingSinceNanos >= LASTING_NANOS;
   }
 
   void onSpent(long nanos) {

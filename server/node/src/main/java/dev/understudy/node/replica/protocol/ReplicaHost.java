@@ -148,6 +148,7 @@ public final class ReplicaHost {
   }
 
   public void tickLinks(PeerMessage.Health health) {
+    links.gauge.onReplayBehind(replaySlices.isBehind());
     saturated = health == PeerMessage.Health.SATURATED;
     links.onTick(disk.isSilenced() ? PeerMessage.Health.DISK_STOPPED : health);
   }
