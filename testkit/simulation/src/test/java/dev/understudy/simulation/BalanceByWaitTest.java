@@ -1,13 +1,13 @@
 package dev.understudy.simulation;
 
 import static java.time.Duration.ofMillis;
-import dev.understudy.protocol.operations.Event;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.operations.Event;
 import dev.understudy.workload.report.Report;
 import dev.understudy.workload.scenario.Scenario;
 import java.util.List;
@@ -98,7 +98,6 @@ class BalanceByWaitTest {
       assertEquals(0, fleet.story.count(Seen.copyReceived()));
     }
   }
-
 
   @ParameterizedTest
   @ValueSource(strings = {"rate = 700", "rate = 1020"})

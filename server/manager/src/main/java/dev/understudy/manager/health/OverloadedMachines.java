@@ -35,6 +35,9 @@ public final class OverloadedMachines {
   private static final long SETTLING_NANOS = 2 * SECOND_NANOS;
   private static final long LONGEST_EXCUSE_NANOS = 30 * SECOND_NANOS;
 
+  /** A node that has recovered makes up for its first time aside in less. */
+  private static final long TRIAL_NANOS = 12 * SECOND_NANOS;
+
   /** By then its peers may have become as slow, which a node without roles cannot see. */
   private static final long LONGEST_ASIDE_NANOS = 270 * SECOND_NANOS;
 
@@ -203,6 +206,9 @@ public final class OverloadedMachines {
     Account account = view.account;
     long longestNanos =
         isDoubted(view) && isWaitedFor(view) ? patience.doubtedExcuseNanos : LONGEST_EXCUSE_NANOS;
+    if (account.onTrial && canBeReplaced(view)) {
+      longestNanos = Math.min(longestNanos, TRIAL_NANOS);
+    }
     return (agenda.now() - account.reconfiguredNanos < SETTLING_NANOS
             || !view.entry.isCompleteEverywhere())
         && agenda.now() - account.soundNanos < longestNanos

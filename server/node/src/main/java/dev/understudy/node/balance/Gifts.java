@@ -59,7 +59,9 @@ final class Gifts {
       sum += peer.told().workMicros();
     }
     longSinceNanos = own.queueMicros() < LONG_QUEUE_MICROS ? now : longSinceNanos;
-    giver = new MoveRule.Giver(own, sum / Math.max(1, peers.size()), now - longSinceNanos >= STUCK_NANOS);
+    giver =
+        new MoveRule.Giver(
+            own, sum / Math.max(1, peers.size()), now - longSinceNanos >= STUCK_NANOS);
   }
 
   /** What a share of 1 stands for. */
@@ -99,12 +101,12 @@ final class Gifts {
         }
       }
     }
-    chosen.forEach((to, partitions) -> ask(to, partitions, Math.max(1, giver.load().queueMicros() / 1000)));
+    chosen.forEach(
+        (to, partitions) -> ask(to, partitions, Math.max(1, giver.load().queueMicros() / 1000)));
     return givenMicros;
   }
 
-  private @Nullable Receiver bestFor(
-      Primary primary, long troubledNanos) {
+  private @Nullable Receiver bestFor(Primary primary, long troubledNanos) {
     Receiver best = null;
     double most = 0;
     for (Follower follower : primary.followers) {
@@ -129,7 +131,8 @@ final class Gifts {
       return;
     }
     int most =
-        Math.min(Math.min(wanted, MOST_AT_ONCE), (giver.load().primaries() - to.told().primaries()) / 2);
+        Math.min(
+            Math.min(wanted, MOST_AT_ONCE), (giver.load().primaries() - to.told().primaries()) / 2);
     long leftMicros = Math.max(SLIGHT_WORK_MICROS, giver.load().workMicros() / FIRST_STEP_DIVISOR);
     leftMicros = Math.max(leftMicros, to.told().workMicros() / GROWTH_DIVISOR);
     List<Integer> chosen = new ArrayList<>();
@@ -202,5 +205,4 @@ final class Gifts {
   private long workOf(Primary primary) {
     return host.work.microsPerSecond(primary);
   }
-
 }

@@ -68,7 +68,8 @@ record MoveRule(Giver giver, Load to) {
     return new MoveRule(new Giver(to, giver.usualWorkMicros, false), giver.load).gainMillis(0) < 0
         && to.queueMicros() < SHORT_QUEUE_MICROS
         && (after <= EASY_LOAD
-            || (workAfter(workMicros) <= 1 && after <= Math.max(MOST_TRUSTED_LOAD, load(giver.load))));
+            || (workAfter(workMicros) <= 1
+                && after <= Math.max(MOST_TRUSTED_LOAD, load(giver.load))));
   }
 
   /** Batches grow with the load, so a thread that is ever idle may have more room than it shows. */

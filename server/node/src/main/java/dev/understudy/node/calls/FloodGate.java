@@ -62,7 +62,6 @@ final class FloodGate {
     hasHeldBack = false;
   }
 
-
   void onOtherCall() {
     aloneFromNanos = clock.turnNanos() + ALONE_AFTER_NANOS;
     credit += COST_FOR_EACH_OTHER;

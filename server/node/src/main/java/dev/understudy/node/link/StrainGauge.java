@@ -130,7 +130,8 @@ public final class StrainGauge {
         Math.max(log.syncNanos() + unreadNanos(peers), WRITE_PASSES * clock.laggingNanos());
     // A run passes the loop as a sync does, and that must not count twice.
     long runNanos = runs.medianAfter(elapsedNanos) - steadyNanos;
-    long queuedNanos = Math.max(Math.max(callWaitNanos, runNanos), full || isReplayBehind ? FULL_QUEUE_NANOS : 0);
+    long queuedNanos =
+        Math.max(Math.max(callWaitNanos, runNanos), full || isReplayBehind ? FULL_QUEUE_NANOS : 0);
     // One pause shows little, however long it is.
     long countedNanos = Math.min(elapsedNanos, 2 * timing.hiccupNanos() + clock.laggingNanos());
     // A machine that its host keeps stopping has quick syncs in between.

@@ -80,7 +80,8 @@ public final class Applier implements LogReader {
 
   /** Whether committed entries are waiting for the disk or for their turn. */
   boolean isReplaying() {
-    return state.appliedIndex() < replica.commitIndex() && (reading || isHeldBack() || replica.node.replaySlices.holdsBack(replica));
+    return state.appliedIndex() < replica.commitIndex()
+        && (reading || isHeldBack() || replica.node.replaySlices.holdsBack(replica));
   }
 
   /** Has its entries read ahead of other partitions', if calls wait for them. */

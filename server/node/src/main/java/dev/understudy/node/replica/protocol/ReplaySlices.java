@@ -5,9 +5,9 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
- * Lets the replicas that are catching up apply for only so long before the loop takes a turn. Bytes do not bound that
- * time, since cold code is many times slower. A node whose turns took seconds would be given up as
- * silent, and its partitions copied elsewhere.
+ * Lets the replicas that are catching up apply for only so long before the loop takes a turn. Bytes
+ * do not bound that time, since cold code is many times slower. A node whose turns took seconds
+ * would be given up as silent, and its partitions copied elsewhere.
  */
 final class ReplaySlices {
   private static final long SLICE_NANOS = 10_000_000;
