@@ -132,6 +132,7 @@ One file for each design decision: the problem, the options tried with their num
 - [Whole runs for the worker](whole-runs.md)
 - [Thousands of busy partitions](many-partitions.md)
 - [Streams of partitions](streams.md)
+- [Regrouping streams](regrouping.md)
 - [Following streams, and backups of 100,000 partitions](following-streams.md)
 - [The memory store is behind the first release](memory-store-behind.md)
 - [Pacing that follows the load](pacing.md)

@@ -233,7 +233,7 @@ the turns of `WaitingPrimaries`, the crowds of `ReadTurns` and `CatchUpPacer`, a
 - `node.replica.protocol` is the replicated object. It reaches calls only through `PrimaryPartitions`, catch-up through `CatchUps`, and its state as a `ReplicatedState`, which cannot run a call.
   `LedPartition` is the partition's side, and alone knows that its indexes are the log's. `ReplicaLayersTest` keeps it so. 150 explored seeds had the same trace hashes before and after.
   The protocol's fields and messages still say `partition` for the stream's number.
-- The formats are built, but for the regrouping and the new `Located`. A run of `PartitionRanges` is a growing record of its first partition, its count and how many come before it.
+- The formats are built, and [the manual](../docs/formats.md) has them as they are now. A run of `PartitionRanges` is a growing record of its first partition, its count and how many come before it.
 - **Streams gain 9 to 22% at the peak,** as the next section shows. They have not been timed beside 24 partitions, so it is still open whether 7,200 need shards.
 
 ### What a write costs
@@ -288,7 +288,7 @@ It is in `state.streams`, and needs the disk store. `StreamStateTest`, `BehindPa
 
 What is left, most urgent first:
 
-1. **A partition whose state is gone on every member, or on the last one,** waits for good. It keeps the stream's log from being trimmed and the stream from being copied. Dividing it out needs a regrouping. Start at `BehindPartitions.addDamaged`.
+1. **A partition whose state is gone on the last member** waits for good, and keeps the stream's log from being trimmed and the stream from being copied. In a whole stream, a [regrouping](regrouping.md) divides it out.
 2. While one partition waits for `resume`, the node reports its whole stream as not serving, although only that partition refuses calls.
 3. A torn state whose low position is 0 is dropped when its replica joins a primary, before any copy has come. No test has other members follow a `recover` from a torn state.
 4. A checkpoint flushes every partition that has changed, and takes two lists. Nothing in this part has been timed.
@@ -310,6 +310,5 @@ The setting `streams` is a count, which is 0 by default and at most the number o
 What is left, most urgent first:
 
 1. **The setting is not in `FixedSettings`,** since `Status` does not carry it. A later start with another count gets only the manager's warning that the plan stays. Add the field when streams become the default, with 16 for each loop.
-2. **A regrouping (E) starts at `ClusterPlan.numberOf`, `newStream` and `firstNumber`.** They take the streams for fixed ranges with consecutive numbers, and so do `ClusterState.placed`, `Holdings` and `NodeCensus`. The map must move into `ClusterState`.
-   A rebuild gives a stream that no node knows a new `born`. `Draft` and `stamped` carry `stream()` as it is.
+2. Regrouping (E and F) is built, and has [its own list](regrouping.md#what-is-left).
 3. A client still learns of a failover once for each partition, as the new `Located` is not built. The managers' arrays keep an empty place for each partition, of about 28 bytes.

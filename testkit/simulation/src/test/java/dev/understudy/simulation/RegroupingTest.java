@@ -70,12 +70,15 @@ class RegroupingTest {
   void lonePartitionsAreGatheredWithNoCopy() {
     try (Story story = story(1200, 0)) {
       long written = 0;
-      while (sizes(story).size() > 6) {
+      // A share is 200. Each of the three primaries may be left with one stream that is small.
+      while (sizes(story).stream().filter(size -> size < 120).count() > 3) {
         appendToAll(story, ++written);
         assertTrue(story.world.nanos() < ofSeconds(30).toNanos(), () -> "still " + sizes(story));
         story.run(Duration.ofMillis(100));
       }
-      assertEquals(List.of(200, 200, 200, 200, 200, 200), sizes(story));
+      List<Integer> gathered = sizes(story);
+      assertTrue(gathered.stream().allMatch(size -> 1 < size && size <= 400), gathered::toString);
+      assertEquals(1200, gathered.stream().mapToInt(size -> size).sum());
       blackOut(story);
       appendToAll(story, ++written);
       assertEquals(0, story.count(Seen.copyReceived()));

@@ -1,0 +1,71 @@
+# Regrouping streams
+
+Parts E and F of [the design](streams.md#moving-partitions), behind the managers' setting `regroup`. It is 0, which is off. With 16, streams divide and merge by themselves, and a released cluster gathers its partitions.
+Turn it on by default together with streams. It cannot be undone: no stream becomes a lone partition again, and nodes with the memory store are refused from then on.
+
+## The problem
+
+Streams began as fixed ranges. So 48 streams could not be spread evenly over 24 nodes, a hot or damaged partition held up its whole stream, and a released cluster had no way to streams at all.
+
+## The parts
+
+| Where | What |
+|---|---|
+| `Shares` | Which streams should divide or merge, from the loads that primaries report |
+| `Regroupings` | Asks a primary for the ends, and makes the one decision |
+| `ClusterState` | The map of partitions to streams. A new stream ends whatever had any of its partitions. |
+| `Claims` | Who owns each partition after a rebuild |
+| `Ownership`, `EndedLogs` | A node's fence by partition, the ending and beginning of logs, and when a parent's log may go |
+| `RegroupedStates`, `AncestorReplay` | A child takes over its parents' states, and replays their logs after a crash |
+| `check.Regroupings` | The rule *one owner*. The other checkers follow a log through its regroupings. |
+
+## Where it differs from the design
+
+| Design | Built | Why |
+|---|---|---|
+| A child's log starts at 0 | It starts at a *base*: index 1, in the latest of its parents' terms | An empty log then still means "has nothing". So a new disk cannot pass for a member, and `recover` from nothing needs no new stream. |
+| The regrouping stays in the configuration until the floor rises | It stays for good | Former members, images and readers all come later than that. It costs a few bytes for each parent, and `StreamCodec` writes every third partition as one run. |
+| One proposal has all the ends | One for each parent, and the decision waits for all | An end is then a release to oneself, and all that refuses or repeats a proposal stays as it was. |
+| The managers first hand all parents to one primary | Only streams of one primary merge | A primary leads many with the same members anyway. Gathering takes no handover. |
+| Children inherit `forcedAt` | Only parents with an equal one merge | Readers would take all of the child's partitions for recovered. |
+| After a rebuild, the leftover partitions share a new stream | Each waits alone, or in its stream of the first layout | No disk knows which of them were together, and `recover` can then take each from the node that has most. The model has this too. |
+| A log whose end is unknown is cut at its commit point | It is kept, and only what is committed is applied | `recover` may want the rest. |
+
+The model keeps the first five as designed. It has no indexes apart from a stream's own, and its decision is one step.
+
+## The rule of shares
+
+A stream's share is the largest of its parts of the partitions, the requests and the bytes, where 1 is what each of `regroup` streams a loop would have.
+The design left out the partitions, but then an idle cluster has no shares at all. For the same reason, a loop counts as having at least 1,000 requests a second and 256 MB.
+
+- Above 2, it is cut into that many even ranges, up to 16. The managers know no single partition's load, so a hot one is alone after a few divisions.
+- Those under 0.6 with one primary and the same members merge, up to 64 at once, into streams of about 1. One small stream may be left over.
+- A partition that no member can go on with is divided out at once.
+
+Placement still counts streams, and does not weigh them. So it evens nothing out while regroupings are under way: the counts are about to change, and it would copy data in vain.
+
+## Measurements
+
+The emulator's figures are from its built-in prices. The real processes shared four cores with their load, on tmpfs, and each ran once. Every answer was checked.
+
+| Run | Longest wait of a write | Also |
+|---|---|---|
+| `scenarios/scale/growth.toml`: 60,000 partitions, 4,000 calls/s, 3 nodes become 9 and 24 | 23 ms | The fullest node holds 1.07 and leads 1.06 times the mean, about 25 s after the last joined |
+| `scenarios/scale/gathering.toml`: 15,000 partitions, 2,000 calls/s, a kill and a power loss meanwhile | 328 ms | No copy, and 50 streams after 55 s. With `regroup=0` the same faults cost 726 ms, and repairs stood still for 15 s. |
+| `checks/audit/regroup --from` release 0.6: 3 nodes, 7,200 partitions, 1,000 calls/s | 275 ms while rolling, 226 ms while gathering | No copy, and 51 streams after 26 s |
+
+## What failed
+
+- **Regrouping as fast as the ends came.** Ending or beginning a log costs each member's loop about 0.3 ms, so thousands in a row kept writes waiting. A primary now pauses 3 ms for each parent and child.
+- **Evening out primaries meanwhile.** The handovers were undone by the next merge, and kept streams from merging. The price is that a node which returns during a gathering leads little until it is over.
+- **A regrouping every 0.4 s,** forced in exploration, can starve an archive of one partition. The rule of shares waits 2 s for a new stream's load.
+
+Exploration found [these bugs](bugs/regrouped-states-at-a-start.md), all before the setting was drawn for everyone. None was in the model's rules. All were in what the model takes as one step: what a node finds on its disk at a start.
+
+## What is left
+
+1. A stream that lacks a member is not divided. So a partition that is damaged on the *last* member still holds up its stream.
+2. Placement does not weigh streams by their shares, which lie between 0.6 and 2. Only the balance by waits and by space corrects that.
+3. An ended log's object stays on the heap until the node restarts.
+4. Four of the model's rules have no planted bug: `END_IN_OWN_TERM`, `STORE_ALL_CHILDREN`, `NOTHING_BESIDE_BASE` and `RECOVER_KEEPS_PARTITIONS`.
+5. No real cluster of 24 nodes has grown this way.
