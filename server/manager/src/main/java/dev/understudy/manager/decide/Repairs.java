@@ -125,7 +125,10 @@ final class Repairs {
     }
     int[] others = Arrays.stream(holders(draft)).filter(node -> node != view.node()).toArray();
     DiskUse disk = diskOf(view);
-    boolean hasRoom = disk != null && DiskUse.allowsLearning(disk.freeBytes(), disk.reserveBytes());
+    long missedBytes =
+        draft.isIntactFormer(view.node()) ? facts.state.placement().missedBytes(view.node()) : 0;
+    boolean hasRoom =
+        disk != null && DiskUse.allowsLearning(disk.freeBytes() - missedBytes, disk.reserveBytes());
     boolean may =
         (hasRoom || hasMissedDeletes(view, draft, others))
             && others.length < facts.replicas()

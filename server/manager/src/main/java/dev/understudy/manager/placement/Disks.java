@@ -92,6 +92,14 @@ final class Disks {
         && use.states() * usualBytesBeside(use) > use.capacityBytes();
   }
 
+  /** What they would grow by. */
+  long missedBytes(Holder node) {
+    DiskUse use = node.disk;
+    return use == null || reportedStates <= use.states()
+        ? 0
+        : Math.max(0, use.states() * usualBytesBeside(use) - use.stateBytes());
+  }
+
   /** Whether its replicas would fit if they were so, and that one's copy fits beside them now. */
   boolean gainsRoomByCopies(Holder node, int partition, Iterable<Holder> holders) {
     DiskUse use = node.disk;

@@ -108,6 +108,11 @@ public final class Placement {
     return holdings.disks.isOutgrown(holdings.node(node));
   }
 
+  /** About what a node that has been away would gain by catching up. */
+  public long missedBytes(int node) {
+    return holdings.disks.missedBytes(holdings.node(node));
+  }
+
   /** Whether partitions have shrunk so far that new copies would end a node's lack of space. */
   public boolean gainsRoomByCopies(int node, int partition, int[] holders) {
     List<Holder> others = Arrays.stream(holders).mapToObj(holdings::node).toList();
