@@ -1,5 +1,9 @@
 package dev.understudy.cli;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import dev.understudy.cli.backup.storage.LocalStorage;
+import dev.understudy.cli.backup.storage.Storage;
 import dev.understudy.cli.backup.BackupWriter;
 import dev.understudy.cli.backup.Exporter;
 import dev.understudy.cli.backup.Partitions;
@@ -93,10 +97,17 @@ final class BackupCommands {
     @Option(
         names = "--to",
         required = true,
-        paramLabel = "DIR",
+        paramLabel = "DIR|s3://BUCKET/PREFIX",
         description =
             "An earlier backup of this cluster in it is replaced once the new one is whole.")
-    private Path directory = Path.of("");
+    private Storage storage = new LocalStorage(Path.of(""));
+
+    @Option(
+        names = "--part",
+        paramLabel = "I/N",
+        description =
+            "Save one of N shares to an s3:// address. Run each on a machine; part 1 also archives.")
+    private String part = "1/1";
 
     @Option(
         names = "--resume",
@@ -117,11 +128,18 @@ final class BackupCommands {
     @Override
     public Integer call() throws IOException {
       Duration archiving = archive == null ? null : durationOf(archive);
-      try (Partitions partitions = FOREVER.equals(archiving) ? connect(FOREVER) : connect()) {
+      Matcher share = Pattern.compile("([0-9]{1,4})/([0-9]{1,4})").matcher(part);
+      if (!share.matches()) {
+        throw new IllegalArgumentException("--part must look like 2/4");
+      }
+      int count = Ranges.require("the N of --part", Integer.parseInt(share.group(2)), 1, 1000);
+      int own = Ranges.require("the I of --part", Integer.parseInt(share.group(1)), 1, count);
+      try (Storage place = storage;
+          Partitions partitions = own == 1 && FOREVER.equals(archiving) ? connect(FOREVER) : connect()) {
         BackupWriter backupWriter =
-            new BackupWriter(partitions, directory, copiesAtOnce(partitions));
+            new BackupWriter(partitions, place, copiesAtOnce(partitions), count);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(backupWriter)));
-        print(backupWriter.save(resume, archiving));
+        print(own == 1 ? backupWriter.save(resume, archiving) : backupWriter.saveShare(own));
         return 0;
       }
     }
@@ -161,8 +179,8 @@ final class BackupCommands {
         "The cluster refuses calls meanwhile. After an interruption, run it again."
       })
   static final class Restore extends Transfer {
-    @Option(names = "--from", paramLabel = "DIR", description = "The backup.")
-    private @Nullable Path directory;
+    @Option(names = "--from", paramLabel = "DIR|s3://BUCKET/PREFIX", description = "The backup.")
+    private @Nullable Storage directory;
 
     @Option(
         names = "--give-up",
@@ -221,7 +239,7 @@ final class BackupCommands {
       }
     }
 
-    private int restore(Path from) throws IOException {
+    private int restore(Storage from) throws IOException {
       try (Partitions partitions = connect();
           var source = new dev.understudy.cli.backup.SavedBackup(from)) {
         Restorer restorer = new Restorer(partitions, source, time, forgetsIds, atOnce(16));

@@ -1,5 +1,6 @@
 package dev.understudy.cli;
 
+import dev.understudy.cli.backup.storage.Storage;
 import dev.understudy.cli.backup.Partitions;
 import dev.understudy.cli.backup.SavedBackup;
 import dev.understudy.cli.backup.StoredStates;
@@ -46,7 +47,7 @@ final class CheckServiceCommand implements Callable<Integer> {
       names = "--from",
       paramLabel = "DIR",
       description = "Check this backup, in place of a running cluster.")
-  private @Nullable Path backup;
+  private @Nullable Storage backup;
 
   /** Other commands require that option. One that has a default may be left out. */
   static final class WithOptionalCluster implements IDefaultValueProvider {

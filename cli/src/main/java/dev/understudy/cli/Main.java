@@ -1,5 +1,6 @@
 package dev.understudy.cli;
 
+import dev.understudy.cli.backup.storage.Storage;
 import dev.understudy.cli.options.IdleOptions;
 import dev.understudy.cli.options.LocalPath;
 import dev.understudy.cli.support.Failure;
@@ -107,6 +108,7 @@ public final class Main {
     }
     commands.forEach(line::addSubcommand);
     line.registerConverter(Path.class, LocalPath::parse)
+        .registerConverter(Storage.class, Storage::at)
         .setExpandAtFiles(false)
         // Or "-hello" would ask for help.
         .setPosixClusteredShortOptionsAllowed(false)

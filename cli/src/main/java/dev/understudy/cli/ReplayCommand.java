@@ -1,5 +1,6 @@
 package dev.understudy.cli;
 
+import dev.understudy.cli.backup.storage.Storage;
 import dev.understudy.api.ServiceException;
 import dev.understudy.cli.replay.ArchivedStretch;
 import dev.understudy.cli.replay.NodeStretch;
@@ -52,7 +53,7 @@ final class ReplayCommand implements Callable<Integer> {
     @Nullable Path directory;
 
     @Option(names = "--backup", paramLabel = "DIR", description = "A backup with an archive.")
-    @Nullable Path backup;
+    @Nullable Storage backup;
 
     @ArgGroup(exclusive = false)
     @Nullable RecordingReplay recordings;

@@ -1,5 +1,6 @@
 package dev.understudy.cli.backup;
 
+import dev.understudy.cli.backup.storage.Storage;
 import dev.understudy.process.support.Blocks;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
@@ -42,6 +43,10 @@ final class Archive {
   final boolean isShort;
 
   private final Path file;
+
+  /** Null if its entries cannot be read. */
+  private final @Nullable Path local;
+
   private final List<List<RestoreChain>> legs = new ArrayList<>();
   private final List<byte[]> schemas = new ArrayList<>();
   private final @Nullable ArchiveIndex index;
@@ -78,7 +83,9 @@ final class Archive {
   Archive(BackupDirectory directory, BackupManifest backup, @Nullable ArchiveIndex index)
       throws IOException {
     this.index = index;
-    file = directory.archive(backup);
+    file = directory.requirePresent(directory.archive(backup));
+    Storage storage = directory.storage();
+    local = index == null ? null : storage.local(file);
     for (int at = 0; at < backup.parts().size(); at++) {
       legs.add(
           new ArrayList<>(
@@ -86,12 +93,12 @@ final class Archive {
     }
     Path endFile = directory.archiveEnd(backup);
     End synced;
-    try (InputStream in = open(endFile)) {
+    try (InputStream in = storage.open(directory.requirePresent(endFile), 0)) {
       synced = END.fromBytes(next(in, endFile));
     }
     long offset = 0;
     long throughMillis = Instant.parse(backup.began()).toEpochMilli();
-    try (InputStream in = new BufferedInputStream(open(file), 1 << 20)) {
+    try (InputStream in = new BufferedInputStream(local == null ? storage.open(file, 0) : Files.newInputStream(local), 1 << 20)) {
       byte[] schema = backup.schema();
       while (offset < synced.bytes) {
         byte[] block = Blocks.next(in, file);
@@ -114,10 +121,6 @@ final class Archive {
     }
     isShort = offset < synced.bytes;
     end = isShort ? new End(offset, throughMillis) : synced;
-  }
-
-  private static InputStream open(Path file) throws IOException {
-    return Files.newInputStream(SavedBackup.requirePresent(file));
   }
 
   private static byte[] next(InputStream in, Path file) throws IOException {
@@ -198,7 +201,7 @@ final class Archive {
   /** Gives all of a leg's entries in order. */
   void forEach(RestoreChain restoreChain, BiConsumer<Entry, Arrival> taker) throws IOException {
     ArchiveIndex places = Objects.requireNonNull(index);
-    try (FileChannel channel = FileChannel.open(SavedBackup.requirePresent(file))) {
+    try (FileChannel channel = FileChannel.open(Objects.requireNonNull(local))) {
       for (long page = 0; page < places.pageCount(restoreChain); page++) {
         for (ArchiveIndex.Place place : places.page(restoreChain, page)) {
           Decoder fields = read(channel, place);
@@ -214,7 +217,7 @@ final class Archive {
    * Some entries from an index on, which is at most the last. If it is too early, from the first.
    */
   List<Entry> readFrom(RestoreChain restoreChain, long first) throws IOException {
-    try (FileChannel channel = FileChannel.open(SavedBackup.requirePresent(file))) {
+    try (FileChannel channel = FileChannel.open(Objects.requireNonNull(local))) {
       Run run =
           RUN.decode(read(channel, Objects.requireNonNull(index).reaching(restoreChain, first)));
       return LogMessage.entriesOf(run.entries).stream()

@@ -1,5 +1,6 @@
 package dev.understudy.cli.backup;
 
+import dev.understudy.cli.backup.storage.Storage;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.process.support.Blocks;
 import dev.understudy.runtime.disk.DurableFiles;
@@ -18,11 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class ArchiveFile implements AutoCloseable {
   private static final int WRITE_BYTES = 256 << 10;
 
-  private final Path path;
-  private final Path endFile;
-  private final FileChannel channel;
-  private final OutputStream out;
-  private final Object identity;
+  private final Storage.Appender appender;
   private final ByteArrayOutputStream unwritten = new ByteArrayOutputStream();
 
   /** What follows a write that has failed would be at the wrong place. */
@@ -31,16 +28,8 @@ final class ArchiveFile implements AutoCloseable {
   /** Drops what follows that end. */
   ArchiveFile(BackupDirectory directory, BackupManifest backup, Archive.End end)
       throws IOException {
-    path = directory.archive(backup);
-    endFile = directory.archiveEnd(backup);
-    channel =
-        FileChannel.open(
-            path,
-            Set.of(StandardOpenOption.CREATE, StandardOpenOption.APPEND),
-            BackupDirectory.PRIVATE);
-    out = Channels.newOutputStream(channel);
-    identity = Files.getAttribute(path, "fileKey");
-    channel.truncate(end.bytes());
+    appender =
+        directory.storage().append(directory.archive(backup), directory.archiveEnd(backup), end.bytes());
     sync(end);
   }
 
@@ -56,7 +45,7 @@ final class ArchiveFile implements AutoCloseable {
   private synchronized void write() throws IOException {
     try {
       if (failure == null) {
-        unwritten.writeTo(out);
+        appender.write(unwritten.toByteArray());
       }
     } catch (IOException failed) {
       failure = failed;
@@ -67,23 +56,20 @@ final class ArchiveFile implements AutoCloseable {
     }
   }
 
-  /** A file that was moved or deleted would go on taking blocks, which no restore could find. */
   void sync(Archive.End end) throws IOException {
     write();
-    channel.force(true);
-    if (!DurableFiles.exists(path)
-        || !identity.equals(Files.getAttribute(path, "fileKey"))
-        || channel.size() < end.bytes()) {
-      throw new Failure(path + " was moved, deleted or shortened");
-    }
     ByteArrayOutputStream framed = new ByteArrayOutputStream();
     byte[] block = Archive.END.toBytes(end);
     Blocks.append(framed, block, block.length);
-    DurableFiles.replace(endFile, framed.toByteArray(), BackupDirectory.PRIVATE);
+    appender.sync(end.bytes(), framed.toByteArray());
+  }
+
+  long pauseMillis() {
+    return appender.pauseMillis();
   }
 
   @Override
   public void close() throws IOException {
-    out.close();
+    appender.close();
   }
 }

@@ -50,6 +50,7 @@ import org.jspecify.annotations.Nullable;
 final class Archiver implements LogTail.Listener, AutoCloseable {
   private static final long SYNC_MILLIS = 250;
   private static final int MANIFEST = -1;
+  private static final int ARCHIVE = -2;
   private static final long LAST_SYNC_SECONDS = 5;
 
   /** It looks for the saved partitions at every so many syncs, since there may be thousands. */
@@ -59,7 +60,7 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
   private final BackupDirectory directory;
   private final ArchiveFile file;
 
-  /** The saved state that each partition's entries follow, and the {@link #MANIFEST}. */
+  /** The saved state that each partition's entries follow, the manifest and the archive. */
   private final Map<Integer, Path> savedFiles = new ConcurrentHashMap<>();
 
   private final RealEnvironment env;
@@ -76,6 +77,7 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
   private volatile @Nullable RuntimeException failure;
   private volatile boolean hasForked;
   private volatile boolean closed;
+  private volatile boolean isVerified;
 
   /** Why the files do not hold what was written. No end is vouched for then. */
   private volatile @Nullable Failure loss;
@@ -126,6 +128,7 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
             : earlier.end;
     lostThroughMillis = unsaved.isEmpty() ? Long.MIN_VALUE : synced.throughMillis();
     file = new ArchiveFile(directory, plan, synced);
+    savedFiles.put(ARCHIVE, directory.archive(plan));
     List<Position> starts =
         earlier == null
             ? plan.starts()
@@ -246,14 +249,26 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
   }
 
   /** Ends the archive where it has been synced, and returns that time. Any thread may call it. */
-  Instant stop() {
+  Instant stop(boolean isInAHurry) {
     closed = true;
-    syncing.copy().completeOnTimeout(null, LAST_SYNC_SECONDS, TimeUnit.SECONDS).join();
+    if (isInAHurry) {
+      syncing.copy().completeOnTimeout(null, LAST_SYNC_SECONDS, TimeUnit.SECONDS).join();
+    } else {
+      syncing.join();
+      requireLastSync();
+    }
     requireNoLoss();
     if (synced.throughMillis() <= lostThroughMillis) {
       throw new Failure("the backup is not yet whole again. Run the same command to finish it.");
     }
     return Instant.ofEpochMilli(synced.throughMillis());
+  }
+
+  private void requireLastSync() {
+    requireNoLoss();
+    if (!isVerified) {
+      throw new Failure(trouble());
+    }
   }
 
   private void requireNoLoss() {
@@ -267,7 +282,7 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
   /** Returns once it has every write of so much more time, and with the time that it reaches. */
   Instant follow(Duration lasting) {
     await(lasting);
-    return stop();
+    return stop(false);
   }
 
   /** The same, but it goes on. A wall clock may jump, so it waits for positions. */
@@ -337,10 +352,11 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
   private boolean keepSyncing() {
     try {
       for (long syncs = 1; !closed; syncs++) {
-        sync(syncs % SYNCS_PER_LOOK == 0);
-        Waiting.millis(SYNC_MILLIS);
+        sync(syncs % SYNCS_PER_LOOK == 0, false);
+        Waiting.millis(file.pauseMillis());
       }
-      sync(true);
+      sync(true, true);
+      isVerified = true;
     } catch (Failure lost) {
       loss = lost;
       failure = lost;
@@ -350,11 +366,9 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
     return true;
   }
 
-  private void sync(boolean looksForAll) throws IOException {
-    for (Path each : looksForAll ? Set.copyOf(savedFiles.values()) : Set.<Path>of()) {
-      if (!DurableFiles.exists(each)) {
-        throw new Failure(each + " is missing");
-      }
+  private void sync(boolean looksForAll, boolean isLast) throws IOException {
+    if (looksForAll) {
+      directory.storage().verify(Set.copyOf(savedFiles.values()), isLast);
     }
     long heardNanos = allCaughtUpNanos();
     Archive.End end = env.call(this::written).join();

@@ -1,5 +1,8 @@
 package dev.understudy.cli.backup;
 
+import java.io.InputStream;
+import dev.understudy.cli.backup.storage.LocalStorage;
+import dev.understudy.cli.backup.storage.Storage;
 import dev.understudy.runtime.disk.DurableFiles;
 import dev.understudy.state.machine.Position;
 import java.io.IOException;
@@ -17,35 +20,56 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** The names in a directory of backups. */
-record BackupDirectory(Path path) {
+/** The names of a backup's files, wherever they are kept. */
+record BackupDirectory(Storage storage) {
   private static final Pattern SNAPSHOT =
       Pattern.compile("partition-([0-9]{1,9})-([0-9]{1,18})-([0-9a-f]{1,16})\\.snapshot");
 
-  /** A backup has all of a cluster's data, so its files are for their owner alone. */
-  static final FileAttribute<?> PRIVATE =
-      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+  BackupDirectory(Path path) {
+    this(new LocalStorage(path));
+  }
 
-  /** Makes what is missing. Pieces of full copies lie in {@link #incoming}, so that is private. */
-  void create() throws IOException {
-    DurableFiles.createDirectories(path);
-    Files.createDirectories(
-        incoming(),
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+  Path path() {
+    return storage.root();
+  }
+
+  boolean has(Path file) {
+    return storage.exists(file);
+  }
+
+  Path requirePresent(Path file) {
+    if (!has(file)) {
+      throw new IllegalArgumentException("the backup is incomplete: " + file + " is missing");
+    }
+    return file;
+  }
+
+  BackupManifest read(Path manifest) throws IOException {
+    return BackupManifest.parse(manifest, bytesOf(manifest));
+  }
+
+  byte[] bytesOf(Path file) throws IOException {
+    try (InputStream in = storage.open(file, 0)) {
+      return in.readAllBytes();
+    }
+  }
+
+  void write(Path file, BackupManifest manifest) throws IOException {
+    storage.replace(file, manifest.toBytes());
   }
 
   /** The manifest of the last backup that was finished. */
   Path finished() {
-    return path.resolve("backup.json");
+    return path().resolve("backup.json");
   }
 
   /** The manifest of a later one that is not. */
   Path unfinished() {
-    return path.resolve("unfinished.json");
+    return path().resolve("unfinished.json");
   }
 
   Path archive(BackupManifest backup) {
-    return path.resolve("log-" + Instant.parse(backup.began()).toEpochMilli() + ".archive");
+    return path().resolve("log-" + Instant.parse(backup.began()).toEpochMilli() + ".archive");
   }
 
   Path archiveEnd(BackupManifest backup) {
@@ -53,65 +77,40 @@ record BackupDirectory(Path path) {
   }
 
   /** Deletes the other partitions' files and archives, and nothing that is not a backup's. */
-  void deleteAllBut(List<Path> kept) throws IOException {
-    Set<Path> wanted = Set.copyOf(kept);
-    try (Stream<Path> all = Files.list(path)) {
-      for (Path file : all.filter(each -> !wanted.contains(each)).toList()) {
-        String name = file.getFileName().toString();
-        if (SNAPSHOT.matcher(name).matches()
-            || name.matches(Packs.NAME)
-            || name.matches("log-[0-9]+\\.archive(-end)?")) {
-          Files.delete(file);
-        }
-      }
-    }
-  }
-
-  /**
-   * Replaces a file that has other links by a copy, since another generation may need all of it.
-   */
-  void unshare(Path file) throws IOException {
-    if ((Integer) Files.getAttribute(SavedBackup.requirePresent(file), "unix:nlink") > 1) {
-      Path copy =
-          Files.copy(file, incoming().resolve("archive"), StandardCopyOption.REPLACE_EXISTING);
-      DurableFiles.sync(copy);
-      Files.move(copy, file, StandardCopyOption.ATOMIC_MOVE);
-      DurableFiles.sync(path);
-    }
-  }
-
-  Path incoming() {
-    return path.resolve("incoming");
+  void deleteAllBut(Set<Path> kept) throws IOException {
+    storage.deleteAllBut(
+        kept,
+        name ->
+            SNAPSHOT.matcher(name).matches()
+                || name.matches(Packs.NAME)
+                || name.matches("log-[0-9]+\\.archive(-end)?"));
   }
 
   SnapshotFile file(int partition, Position position) {
     String name =
         "partition-%s-%s-%x.snapshot".formatted(partition, position.index(), position.term());
-    return new SnapshotFile(path.resolve(name), partition, position);
+    return new SnapshotFile(storage, path().resolve(name), partition, position);
   }
 
   /** Those of every backup, finished or not. */
   List<SnapshotFile> files() throws IOException {
     List<SnapshotFile> files = new ArrayList<>();
-    try (Stream<Path> all = Files.list(path)) {
-      for (Path each : all.toList()) {
-        Matcher name = SNAPSHOT.matcher(each.getFileName().toString());
-        if (name.matches()) {
-          Position position =
-              new Position(
-                  Long.parseLong(name.group(2)), Long.parseUnsignedLong(name.group(3), 16));
-          files.add(new SnapshotFile(each, Integer.parseInt(name.group(1)), position));
-        } else if (each.getFileName().toString().matches(Packs.NAME)) {
-          files.addAll(statesIn(each));
-        }
+    for (Path each : storage.list()) {
+      Matcher name = SNAPSHOT.matcher(each.getFileName().toString());
+      if (name.matches()) {
+        Position position =
+            new Position(Long.parseLong(name.group(2)), Long.parseUnsignedLong(name.group(3), 16));
+        files.add(new SnapshotFile(storage, each, Integer.parseInt(name.group(1)), position));
+      } else if (each.getFileName().toString().matches(Packs.NAME)) {
+        files.addAll(statesIn(each));
       }
     }
     return files;
   }
 
-  private static Collection<SnapshotFile> statesIn(Path pack) throws IOException {
+  private Collection<SnapshotFile> statesIn(Path pack) throws IOException {
     try {
-      return Packs.read(pack).values();
+      return Packs.read(storage, pack).values();
     } catch (SnapshotFile.Damaged damaged) {
       System.err.println(damaged.getMessage() + ". Its partitions are fetched again.");
       return List.of();

@@ -52,8 +52,8 @@ record BackupManifest(
 
   private record Sealed(int format, String sha256, BackupManifest backup) {}
 
-  static BackupManifest read(Path file) throws IOException {
-    JsonNode format = formatOf(file);
+  static BackupManifest parse(Path file, byte[] bytes) throws IOException {
+    JsonNode format = formatOf(file, bytes);
     if (format.asInt() > FORMAT_WITH_PACKS) {
       throw new IllegalArgumentException(
           file
@@ -62,7 +62,7 @@ record BackupManifest(
               + ", and this build reads formats up to "
               + FORMAT_WITH_PACKS);
     }
-    Sealed sealed = Json.read(file, Sealed.class);
+    Sealed sealed = Json.parse(file.toString(), bytes, Sealed.class);
     if (sealed.format < 1
         || sealed.backup == null
         || !sealed.backup.checksum().equals(sealed.sha256)) {
@@ -71,19 +71,16 @@ record BackupManifest(
     return sealed.backup;
   }
 
-  static boolean isOfEarlierRelease(Path file) throws IOException {
-    return formatOf(file).asInt() < FORMAT;
+  static boolean isOfEarlierRelease(Path file, byte[] bytes) throws IOException {
+    return formatOf(file, bytes).asInt() < FORMAT;
   }
 
-  private static JsonNode formatOf(Path file) throws IOException {
-    return Json.read(file, JsonNode.class).path("format");
+  private static JsonNode formatOf(Path file, byte[] bytes) throws IOException {
+    return Json.parse(file.toString(), bytes, JsonNode.class).path("format");
   }
 
-  void write(Path file) throws IOException {
-    Json.write(
-        file,
-        new Sealed(packs.isEmpty() ? FORMAT : FORMAT_WITH_PACKS, checksum(), this),
-        BackupDirectory.PRIVATE);
+  byte[] toBytes() throws IOException {
+    return Json.pretty(new Sealed(packs.isEmpty() ? FORMAT : FORMAT_WITH_PACKS, checksum(), this));
   }
 
   /** Tells this backup from others, and is never 0. */

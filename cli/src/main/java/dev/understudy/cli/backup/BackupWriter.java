@@ -1,5 +1,9 @@
 package dev.understudy.cli.backup;
 
+import dev.understudy.process.support.Json;
+import java.io.Closeable;
+import dev.understudy.cli.backup.storage.Shares;
+import dev.understudy.cli.backup.storage.Storage;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.runtime.disk.DurableFiles;
 import dev.understudy.service.schema.Schema;
@@ -33,9 +37,13 @@ public final class BackupWriter {
   private final Partitions partitions;
   private final BackupDirectory directory;
   private final int atOnce;
+  private final int shareCount;
+  private final @Nullable Shares shares;
   private final PartitionSweep sweep;
   private final AtomicInteger kept = new AtomicInteger();
-  private final Set<Path> savedAgain = ConcurrentHashMap.newKeySet();
+
+  /** Those of the states that it has saved or kept. */
+  private final Set<Path> files = ConcurrentHashMap.newKeySet();
   private volatile byte[] schema;
   private volatile @Nullable Supplier<Report> ending;
 
@@ -50,9 +58,11 @@ public final class BackupWriter {
 
   private record Saved(SnapshotFile file, BackupManifest.Part part) {}
 
-  public BackupWriter(Partitions partitions, Path directory, int atOnce) {
+  public BackupWriter(Partitions partitions, Storage storage, int atOnce, int shareCount) {
     this.partitions = partitions;
-    this.directory = new BackupDirectory(directory);
+    this.directory = new BackupDirectory(storage);
+    this.shareCount = shareCount;
+    shares = shareCount == 1 ? null : new Shares(storage, shareCount);
     this.atOnce = atOnce;
     schema = partitions.schema.encode();
     sweep = new PartitionSweep(partitions.count);
@@ -74,11 +84,11 @@ public final class BackupWriter {
   }
 
   private boolean hasArchive() throws IOException {
-    if (!DurableFiles.exists(directory.finished()) || DurableFiles.exists(directory.unfinished())) {
+    if (!directory.has(directory.finished()) || directory.has(directory.unfinished())) {
       return false;
     }
-    BackupManifest backup = BackupManifest.read(directory.finished());
-    if (backup.archived() && !DurableFiles.exists(directory.archive(backup))) {
+    BackupManifest backup = directory.read(directory.finished());
+    if (backup.archived() && !directory.has(directory.archive(backup))) {
       System.err.println(directory.archive(backup) + " is missing, so a new backup is made.");
       return false;
     }
@@ -86,14 +96,13 @@ public final class BackupWriter {
   }
 
   private Report resumeArchive(Duration lasting) throws IOException {
-    directory.create();
-    try (Fetcher fetcher = new Fetcher(partitions, directory.incoming(), atOnce, sweep)) {
+    Path scratch = directory.storage().beginWriting();
+    try (Fetcher fetcher = new Fetcher(partitions, scratch, atOnce, sweep)) {
       PreviousBackup.requireSameCluster(partitions, directory);
-      BackupManifest backup = BackupManifest.read(directory.finished());
-      if (BackupManifest.isOfEarlierRelease(directory.finished())) {
+      BackupManifest backup = directory.read(directory.finished());
+      if (BackupManifest.isOfEarlierRelease(directory.finished(), directory.bytesOf(directory.finished()))) {
         raiseFormatOf(backup);
       }
-      directory.unshare(directory.archive(backup));
       Archive earlier = new Archive(directory, backup);
       Packs packs = new Packs(directory, backup, false);
       Set<Integer> unsaved = unsavedIn(earlier, packs);
@@ -112,13 +121,13 @@ public final class BackupWriter {
 
   /** The release that began an archive may be unable to restore what this one adds. */
   private void raiseFormatOf(BackupManifest backup) throws IOException {
-    try (DirectoryLock lock = DirectoryLock.tryToReplace(directory)) {
+    try (Closeable lock = directory.storage().tryToReplace(directory.finished())) {
       if (lock == null) {
         throw new Failure(
             "the backup in %s is being read. Run the command again when that has ended."
                 .formatted(directory.path()));
       }
-      backup.write(directory.finished());
+      directory.write(directory.finished(), backup);
     }
   }
 
@@ -151,7 +160,7 @@ public final class BackupWriter {
   /** Null if it is missing or damaged. */
   private static SnapshotFile.@Nullable Contents contentsOf(SnapshotFile file) throws IOException {
     try {
-      return DurableFiles.exists(file.path()) ? file.check() : null;
+      return file.storage().exists(file.path()) ? file.check() : null;
     } catch (SnapshotFile.Damaged damaged) {
       System.err.println(damaged.getMessage() + ". The partition is fetched again.");
       return null;
@@ -160,7 +169,7 @@ public final class BackupWriter {
 
   private Report goOnArchiving(BackupManifest backup, Archiver archiver, Duration lasting) {
     archiver.onServing();
-    ending = () -> report(backup, archiver.stop().toString());
+    ending = () -> report(backup, archiver.stop(true).toString());
     System.err.println("The archive goes on.");
     return report(backup, archiver.follow(lasting).toString());
   }
@@ -201,9 +210,9 @@ public final class BackupWriter {
           there == null
               ? putInPlace(List.of(draft.alone())).get(0)
               : new Saved(twin, there.part()));
-      savedAgain.add(twin.path());
+      files.add(twin.path());
     }
-    DurableFiles.sync(directory.path());
+    directory.storage().sync();
     List<LogMessage.Traced> traced =
         requireHeld(
             drafts.stream()
@@ -216,23 +225,16 @@ public final class BackupWriter {
   }
 
   private Report saveAs(boolean resume, @Nullable Duration archiving) throws IOException {
-    directory.create();
-    try (Fetcher fetcher = new Fetcher(partitions, directory.incoming(), atOnce, sweep)) {
+    Path scratch = directory.storage().beginWriting();
+    try (Fetcher fetcher = new Fetcher(partitions, scratch, atOnce, sweep)) {
       PreviousBackup previousBackup = new PreviousBackup(partitions, directory);
-      boolean resumed = resume && DurableFiles.exists(directory.unfinished());
+      boolean resumed = resume && directory.has(directory.unfinished());
       BackupManifest plan =
-          resumed ? BackupManifest.read(directory.unfinished()) : plan(archiving != null);
+          resumed ? directory.read(directory.unfinished()) : plan(archiving != null);
       previousBackup.requireAllHeld();
-      List<SnapshotFile> usable =
-          directory.files().stream()
-              .collect(Collectors.groupingBy(SnapshotFile::path))
-              .values()
-              .stream()
-              .filter(states -> states.stream().allMatch(each -> fits(each, plan, resumed)))
-              .flatMap(List::stream)
-              .toList();
+      List<SnapshotFile> usable = usableFor(plan, resumed);
       previousBackup.deleteLeftovers(usable);
-      plan.write(directory.unfinished());
+      directory.write(directory.unfinished(), plan);
       try (Archiver archiver =
           archiving == null
               ? null
@@ -241,7 +243,7 @@ public final class BackupWriter {
         if (Schema.decode(backup.schema()).hasOutbox()) {
           awaitCommonMoment(backup.archived() ? archiver : null);
         }
-        previousBackup.replaceWith(backup, List.copyOf(savedAgain));
+        previousBackup.replaceWith(backup, Set.copyOf(files));
         if (archiver == null || archiving == null) {
           return report(backup, backup.began());
         } else if (!backup.archived()) {
@@ -287,46 +289,21 @@ public final class BackupWriter {
       Fetcher fetcher,
       BackupManifest plan,
       List<SnapshotFile> usable,
-      @Nullable Archiver archiver) {
-    Map<Integer, List<SnapshotFile>> candidates =
-        usable.stream().collect(Collectors.groupingBy(SnapshotFile::partition));
-    IntFunction<Position> ends = at -> plan.parts().get(at).position();
-    Fetcher.Guard guard = guardOf(ends, archiver);
-    Map<Integer, Saved> saved = new ConcurrentHashMap<>();
-    Consumer<List<Saved>> accept =
-        some -> {
-          requireHeld(
-              some.stream()
-                  .map(each -> new LogMessage.Reached(each.file.partition(), each.part.position()))
-                  .toList());
-          for (Saved each : some) {
-            saved.put(each.file.partition(), each);
-            if (archiver != null) {
-              archiver.onSaved(each.file);
-            }
-          }
-          guard.whileWaiting();
-        };
-    accept.accept(
-        sweep
-            .run(
-                "checking what is saved",
-                atOnce,
-                at -> keep(candidates.getOrDefault(at, List.of())))
-            .stream()
-            .flatMap(Optional::stream)
-            .toList());
-    fetcher.fetchAll(
-        "saving",
-        partitions.all().stream().filter(at -> !saved.containsKey(at)).toList(),
-        ends,
-        guard,
-        drafts -> {
-          requireHeld(Fetcher.doubts(drafts, ends));
-          accept.accept(putInPlace(drafts));
-        });
+      @Nullable Archiver archiver) throws IOException {
+    Saving saving = new Saving(fetcher, plan, usable, archiver);
+    saving.save(partitionsOf(1));
+    for (int share = 2; shares != null && share <= shareCount; share++) {
+      byte[] account = shares.collect(share);
+      if (account == null) {
+        System.err.println("Part " + share + " has not come, so its partitions are saved here.");
+        saving.save(partitionsOf(share));
+      } else {
+        saving.accept(savedIn(Json.parse("a part's account", account, Account.class)));
+      }
+    }
+    Map<Integer, Saved> saved = saving.saved;
     boolean archived = archiver != null && archiver.joinsSaved();
-    guard.whileWaiting();
+    saving.guard.whileWaiting();
     List<Saved> all = IntStream.range(0, partitions.count).mapToObj(saved::get).toList();
     return new BackupManifest(
         plan.cluster(),
@@ -340,6 +317,121 @@ public final class BackupWriter {
             .distinct()
             .map(pack -> pack.getFileName().toString())
             .toList());
+  }
+
+  private List<SnapshotFile> usableFor(BackupManifest plan, boolean resumed) throws IOException {
+    return directory.files().stream()
+        .collect(Collectors.groupingBy(SnapshotFile::path))
+        .values()
+        .stream()
+        .filter(states -> states.stream().allMatch(each -> fits(each, plan, resumed)))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** Shares count from 1. */
+  private List<Integer> partitionsOf(int share) {
+    return partitions
+        .all()
+        .subList(
+            (int) ((share - 1L) * partitions.count / shareCount),
+            (int) ((long) share * partitions.count / shareCount));
+  }
+
+  /** Saves another share than the first, and returns once that one has finished the backup. */
+  public Report saveShare(int share) throws IOException {
+    Shares all = Objects.requireNonNull(shares);
+    Path scratch = all.join(share, directory.unfinished(), partitions.patience);
+    PreviousBackup.requireSameCluster(partitions, directory);
+    BackupManifest plan = directory.read(directory.unfinished());
+    try (Fetcher fetcher = new Fetcher(partitions, scratch, atOnce, sweep)) {
+      // The first has deleted what it would not use.
+      Saving saving = new Saving(fetcher, plan, usableFor(plan, true), null);
+      saving.save(partitionsOf(share));
+      List<Account.State> states = saving.saved.values().stream().map(Account.State::of).toList();
+      all.handIn(share, Json.utf8(new Account(states, kept.get())), files, directory.finished());
+      long bytes = states.stream().mapToLong(each -> each.part.bytes()).sum();
+      return new Report(plan.cluster(), plan.began(), plan.began(), states.size(), kept.get(), bytes);
+    }
+  }
+
+  /** What a share has saved. */
+  private record Account(List<State> states, int kept) {
+    record State(String file, int partition, long offset, long length, BackupManifest.Part part) {
+      static State of(Saved saved) {
+        SnapshotFile file = saved.file;
+        return new State(
+            file.path().getFileName().toString(), file.partition(), file.offset(), file.length(), saved.part);
+      }
+    }
+  }
+
+  private List<Saved> savedIn(Account account) {
+    kept.addAndGet(account.kept);
+    return account.states.stream()
+        .map(
+            each ->
+                new Saved(
+                    new SnapshotFile(
+                        directory.storage(),
+                        directory.path().resolve(each.file),
+                        each.partition,
+                        each.part.position(),
+                        each.offset,
+                        each.length),
+                    each.part))
+        .toList();
+  }
+
+  /** Gets each of some partitions into a file that fits a plan. */
+  private final class Saving {
+    final Map<Integer, Saved> saved = new ConcurrentHashMap<>();
+    final Fetcher.Guard guard;
+    private final Fetcher fetcher;
+    private final IntFunction<Position> ends;
+    private final Map<Integer, List<SnapshotFile>> candidates;
+    private final @Nullable Archiver archiver;
+
+    Saving(Fetcher fetcher, BackupManifest plan, List<SnapshotFile> usable, @Nullable Archiver archiver) {
+      this.fetcher = fetcher;
+      this.archiver = archiver;
+      candidates = usable.stream().collect(Collectors.groupingBy(SnapshotFile::partition));
+      ends = at -> plan.parts().get(at).position();
+      guard = guardOf(ends, archiver);
+    }
+
+    void save(List<Integer> some) {
+      accept(
+          new PartitionSweep(some.size())
+              .run("checking what is saved", atOnce, at -> keep(candidates.getOrDefault(some.get(at), List.of())))
+              .stream()
+              .flatMap(Optional::stream)
+              .toList());
+      fetcher.fetchAll(
+          "saving",
+          some.stream().filter(at -> !saved.containsKey(at)).toList(),
+          ends,
+          guard,
+          drafts -> {
+            requireHeld(Fetcher.doubts(drafts, ends));
+            accept(putInPlace(drafts));
+          });
+    }
+
+    void accept(List<Saved> some) {
+      requireHeld(
+          some.stream()
+              .map(each -> new LogMessage.Reached(each.file.partition(), each.part.position()))
+              .toList());
+      for (Saved each : some) {
+        saved.put(each.file.partition(), each);
+        files.add(each.file.path());
+        if (archiver != null) {
+          archiver.onSaved(each.file);
+        }
+      }
+      guard.whileWaiting();
+    }
   }
 
   private Fetcher.Guard guardOf(IntFunction<Position> ends, @Nullable Archiver archiver) {
@@ -412,7 +504,6 @@ public final class BackupWriter {
       SnapshotFile.Contents contents = contentsOf(candidate);
       if (contents != null && !contents.isHalfRestored()) {
         kept.incrementAndGet();
-        sweep.moved(contents.part().bytes());
         return Optional.of(new Saved(candidate, contents.part()));
       }
     }
@@ -434,10 +525,9 @@ public final class BackupWriter {
         first.isPacked()
             ? directory.path().resolve(Packs.finish(first.path(), listed))
             : directory.file(first.partition(), first.position()).path();
-    DurableFiles.sync(first.path());
-    Files.move(first.path(), target, StandardCopyOption.ATOMIC_MOVE);
+    directory.storage().put(first.path(), target);
     return IntStream.range(0, drafts.size())
-        .mapToObj(at -> new Saved(drafts.get(at).movedTo(target), listed.get(at).part()))
+        .mapToObj(at -> new Saved(drafts.get(at).movedTo(directory.storage(), target), listed.get(at).part()))
         .toList();
   }
 }

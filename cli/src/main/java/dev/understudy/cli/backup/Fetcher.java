@@ -1,5 +1,6 @@
 package dev.understudy.cli.backup;
 
+import dev.understudy.cli.backup.storage.LocalStorage;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.env.Address;
 import dev.understudy.env.Completion;
@@ -335,7 +336,7 @@ final class Fetcher implements AutoCloseable {
               StandardOpenOption.WRITE,
               offset == 0 ? StandardOpenOption.TRUNCATE_EXISTING : StandardOpenOption.APPEND);
       try (OutputStream out =
-          Channels.newOutputStream(Files.newByteChannel(draft, options, BackupDirectory.PRIVATE))) {
+          Channels.newOutputStream(Files.newByteChannel(draft, options, LocalStorage.PRIVATE))) {
         out.write(frame.toBytes());
       } catch (IOException failure) {
         done.completeExceptionally(failure);

@@ -1,5 +1,7 @@
 package dev.understudy.cli.backup;
 
+import java.io.InputStream;
+import dev.understudy.cli.backup.storage.Storage;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
@@ -43,7 +45,7 @@ final class Packs {
     this.directory = directory;
     for (String name : backup.packs()) {
       try {
-        packed.putAll(read(SavedBackup.requirePresent(directory.path().resolve(name))));
+        packed.putAll(read(directory.storage(), directory.requirePresent(directory.path().resolve(name))));
       } catch (IllegalArgumentException unusable) {
         if (needsAll) {
           throw unusable;
@@ -70,26 +72,26 @@ final class Packs {
             HexFormat.of().formatHex(SnapshotFile.sha256().digest(bytes), 0, Long.BYTES));
   }
 
-  static Map<Listed, SnapshotFile> read(Path pack) throws IOException {
+  static Map<Listed, SnapshotFile> read(Storage storage, Path pack) throws IOException {
     Map<Listed, SnapshotFile> files = new HashMap<>();
     long offset = 0;
-    for (Listed each : listOf(pack)) {
+    for (Listed each : listOf(storage, pack)) {
       files.put(
           each,
-          new SnapshotFile(pack, each.partition, each.part.position(), offset, each.part.bytes()));
+          new SnapshotFile(storage, pack, each.partition, each.part.position(), offset, each.part.bytes()));
       offset += each.part.bytes();
     }
     return files;
   }
 
-  private static List<Listed> listOf(Path pack) throws IOException {
-    try (FileChannel channel = FileChannel.open(pack)) {
-      long end = channel.size() - Long.BYTES;
-      long offset = end < 0 ? -1 : new Decoder(bytesAt(channel, end, Long.BYTES)).getLong();
+  private static List<Listed> listOf(Storage storage, Path pack) throws IOException {
+    try {
+      long end = storage.size(pack) - Long.BYTES;
+      long offset = end < 0 ? -1 : new Decoder(bytesAt(storage, pack, end, Long.BYTES)).getLong();
       List<List<Listed>> lists = new ArrayList<>(1);
       if (offset >= 0 && offset < end && end - offset < Integer.MAX_VALUE) {
         Frames.read(
-            bytesAt(channel, offset, (int) (end - offset)),
+            bytesAt(storage, pack, offset, (int) (end - offset)),
             offset,
             (bytes, at, length) ->
                 lists.add(LIST.fromBytes(Arrays.copyOfRange(bytes, at, at + length))));
@@ -103,7 +105,9 @@ final class Packs {
     }
   }
 
-  private static byte[] bytesAt(FileChannel channel, long offset, int length) throws IOException {
-    return Channels.newInputStream(channel.position(offset)).readNBytes(length);
+  private static byte[] bytesAt(Storage storage, Path pack, long offset, int length) throws IOException {
+    try (InputStream in = storage.open(pack, offset)) {
+      return in.readNBytes(length);
+    }
   }
 }

@@ -1,5 +1,8 @@
 package dev.understudy.cli.backup;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.io.Closeable;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.ProgressLine;
 import dev.understudy.process.support.Waiting;
@@ -33,11 +36,11 @@ final class PreviousBackup {
     this.directory = directory;
     requireSameCluster(partitions, directory);
     finished =
-        DurableFiles.exists(directory.finished())
-            ? BackupManifest.read(directory.finished())
+        directory.has(directory.finished())
+            ? directory.read(directory.finished())
             : null;
     if (finished != null) {
-      try (DirectoryLock lock = DirectoryLock.tryToReplace(directory)) {
+      try (Closeable lock = directory.storage().tryToReplace(directory.finished())) {
         if (lock == null) {
           throw inUse("Nothing was changed.");
         }
@@ -63,14 +66,14 @@ final class PreviousBackup {
       throws IOException {
     List<Path> manifests =
         List.of(directory.finished(), directory.unfinished()).stream()
-            .filter(DurableFiles::exists)
+            .filter(directory::has)
             .toList();
     if (manifests.isEmpty() && !directory.files().isEmpty()) {
       throw new IllegalArgumentException(
           directory.path() + " holds parts of an unknown backup: choose another directory");
     }
     for (Path manifest : manifests) {
-      String cluster = BackupManifest.read(manifest).cluster();
+      String cluster = directory.read(manifest).cluster();
       if (!cluster.equals(partitions.clusterId())) {
         throw new IllegalArgumentException(
             "%s holds a backup of cluster %s, and this is cluster %s: choose another directory"
@@ -82,7 +85,7 @@ final class PreviousBackup {
   /** The last entry that it has of each partition. */
   private List<Position> endsOf(BackupManifest backup) throws IOException {
     List<Position> saved = backup.parts().stream().map(BackupManifest.Part::position).toList();
-    if (!backup.archived() || !DurableFiles.exists(directory.archive(backup))) {
+    if (!backup.archived() || !directory.has(directory.archive(backup))) {
       return saved;
     }
     try {
@@ -127,22 +130,25 @@ final class PreviousBackup {
   /**
    * Makes a backup the directory's own. It waits for a restore that has begun meanwhile.
    *
-   * @param savedAgain the files that only its archive names
+   * @param states its files, also those that only its archive names
    */
-  void replaceWith(BackupManifest backup, List<Path> savedAgain) throws IOException {
-    DurableFiles.sync(directory.path());
-    try (DirectoryLock unused = finished == null ? null : awaitLock()) {
-      backup.write(directory.finished());
+  void replaceWith(BackupManifest backup, Set<Path> states) throws IOException {
+    Set<Path> needed = new HashSet<>(states);
+    if (backup.archived()) {
+      needed.addAll(List.of(directory.archive(backup), directory.archiveEnd(backup)));
     }
-    Files.delete(directory.unfinished());
-    deleteAllBut(backup, savedAgain);
+    try (Closeable unused = finished == null ? null : awaitLock()) {
+      directory.storage().commit(directory.finished(), backup.toBytes(), needed);
+    }
+    directory.storage().remove(directory.unfinished());
+    directory.deleteAllBut(needed);
   }
 
-  private DirectoryLock awaitLock() throws IOException {
+  private Closeable awaitLock() throws IOException {
     ProgressLine line = new ProgressLine();
     long deadline = System.nanoTime() + partitions.patience.toNanos();
     for (; System.nanoTime() < deadline; Waiting.millis(100)) {
-      DirectoryLock lock = DirectoryLock.tryToReplace(directory);
+      Closeable lock = directory.storage().tryToReplace(directory.finished());
       if (lock != null) {
         return lock;
       }
@@ -158,7 +164,7 @@ final class PreviousBackup {
   }
 
   private void deleteAllBut(@Nullable BackupManifest backup, List<Path> more) throws IOException {
-    List<Path> kept = new ArrayList<>(more);
+    Set<Path> kept = new HashSet<>(more);
     if (backup != null) {
       kept.addAll(List.of(directory.archive(backup), directory.archiveEnd(backup)));
       backup.packs().forEach(name -> kept.add(directory.path().resolve(name)));

@@ -77,7 +77,7 @@ public final class Restorer {
   /** Changes nothing, and returns where each partition of the backup stops. */
   List<ArchiveCut> check() {
     rows.requireFit();
-    if (Files.exists(source.directory.unfinished())) {
+    if (source.directory.has(source.directory.unfinished())) {
       System.err.println(
           "A later backup here is unfinished. Using that of " + backup.began() + ".");
     }

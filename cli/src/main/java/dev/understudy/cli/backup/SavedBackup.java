@@ -1,5 +1,8 @@
 package dev.understudy.cli.backup;
 
+import java.io.Closeable;
+import dev.understudy.cli.backup.storage.LocalStorage;
+import dev.understudy.cli.backup.storage.Storage;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.protocol.Entry;
 import dev.understudy.runtime.disk.DurableFiles;
@@ -28,19 +31,24 @@ public final class SavedBackup implements AutoCloseable {
   private final @Nullable Archive archive;
   private final Packs packs;
   private final ArchiveIndex places = new ArchiveIndex();
-  private final DirectoryLock lock;
+  private final Closeable lock;
 
   /** Of each partition, the last leg that has begun by this time is used. */
   private long legsMillis = Long.MAX_VALUE;
 
   public SavedBackup(Path from) throws IOException {
+    this(new LocalStorage(from));
+  }
+
+  /** It closes the storage when it is closed itself. */
+  public SavedBackup(Storage from) throws IOException {
     directory = new BackupDirectory(from);
     requireFinished(directory);
-    Object identity = identityOf(directory.finished());
-    manifest = BackupManifest.read(directory.finished());
-    DirectoryLock taken = DirectoryLock.tryToRead(directory);
-    if (taken == null || !identity.equals(identityOf(directory.finished()))) {
-      throw new Failure("the backup in " + from + " is just being replaced: try again");
+    Object identity = from.identityOf(directory.finished());
+    manifest = directory.read(directory.finished());
+    Closeable taken = from.tryToRead(directory.finished());
+    if (taken == null || !identity.equals(from.identityOf(directory.finished()))) {
+      throw new Failure("the backup in " + from.root() + " is just being replaced: try again");
     }
     lock = taken;
     packs = new Packs(directory, manifest, true);
@@ -48,9 +56,9 @@ public final class SavedBackup implements AutoCloseable {
   }
 
   private static void requireFinished(BackupDirectory directory) {
-    if (!Files.exists(directory.finished())) {
+    if (!directory.has(directory.finished())) {
       throw new IllegalArgumentException(
-          Files.exists(directory.unfinished())
+          directory.has(directory.unfinished())
               ? "the backup in %s is incomplete: it was interrupted, or is still running"
                   .formatted(directory.path())
               : "there is no complete backup in %s: %s is missing"
@@ -59,11 +67,11 @@ public final class SavedBackup implements AutoCloseable {
   }
 
   /** It reads only the manifest. */
-  public static int partitionsIn(Path from) {
+  public static int partitionsIn(Storage from) {
     BackupDirectory directory = new BackupDirectory(from);
     requireFinished(directory);
-    try {
-      return BackupManifest.read(directory.finished()).parts().size();
+    try (from) {
+      return directory.read(directory.finished()).parts().size();
     } catch (IOException unread) {
       throw new UncheckedIOException(unread);
     }
@@ -117,21 +125,11 @@ public final class SavedBackup implements AutoCloseable {
     return gap == null ? manifest.schema() : UpgradeRules.newer(manifest.schema(), gap.schema());
   }
 
-  private static Object identityOf(Path file) throws IOException {
-    return Files.getAttribute(file, "fileKey");
-  }
-
   @Override
   public void close() throws IOException {
     lock.close();
     places.close();
-  }
-
-  static Path requirePresent(Path file) {
-    if (!DurableFiles.exists(file)) {
-      throw new IllegalArgumentException("the backup is incomplete: " + file + " is missing");
-    }
-    return file;
+    directory.storage().close();
   }
 
   /** It holds every write that was acknowledged before this time. */
@@ -163,7 +161,7 @@ public final class SavedBackup implements AutoCloseable {
 
   SnapshotFile file(int partition) {
     SnapshotFile file = packs.fileOf(partition, saved(partition));
-    requirePresent(file.path());
+    directory.requirePresent(file.path());
     return file;
   }
 

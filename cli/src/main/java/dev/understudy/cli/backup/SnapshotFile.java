@@ -1,5 +1,7 @@
 package dev.understudy.cli.backup;
 
+import dev.understudy.cli.backup.storage.LocalStorage;
+import dev.understudy.cli.backup.storage.Storage;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.state.archive.ChangesSinceSave;
 import dev.understudy.state.ids.RequestIds;
@@ -28,12 +30,21 @@ import java.util.function.Consumer;
  * @param offset where it begins, in a file that it shares with others
  * @param length how much of such a file it takes, or {@link #WHOLE}
  */
-record SnapshotFile(Path path, int partition, Position position, long offset, long length) {
+record SnapshotFile(Storage storage, Path path, int partition, Position position, long offset, long length) {
   private static final long WHOLE = Long.MAX_VALUE;
   private static final int HEADER_BYTES = 8;
 
+  SnapshotFile(Storage storage, Path path, int partition, Position position) {
+    this(storage, path, partition, position, 0, WHOLE);
+  }
+
+  /** A draft, on this machine. */
   SnapshotFile(Path path, int partition, Position position) {
     this(path, partition, position, 0, WHOLE);
+  }
+
+  SnapshotFile(Path path, int partition, Position position, long offset, long length) {
+    this(new LocalStorage(path.resolveSibling("")), path, partition, position, offset, length);
   }
 
   boolean isPacked() {
@@ -52,14 +63,14 @@ record SnapshotFile(Path path, int partition, Position position, long offset, lo
             StandardOpenOption.WRITE,
             StandardOpenOption.TRUNCATE_EXISTING);
     try (FileChannel from = FileChannel.open(path);
-        FileChannel to = FileChannel.open(own, options, BackupDirectory.PRIVATE)) {
+        FileChannel to = FileChannel.open(own, options, LocalStorage.PRIVATE)) {
       to.transferFrom(from.position(offset), 0, length);
     }
     return new SnapshotFile(own, partition, position);
   }
 
-  SnapshotFile movedTo(Path other) {
-    return new SnapshotFile(other, partition, position, offset, length);
+  SnapshotFile movedTo(Storage place, Path other) {
+    return new SnapshotFile(place, other, partition, position, offset, length);
   }
 
   /** What a whole reading has found. */
@@ -115,8 +126,7 @@ record SnapshotFile(Path path, int partition, Position position, long offset, lo
     Frames.Taker frames = new CompressedBlocks(taker);
     MessageDigest digest = sha256();
     long bytes = 0;
-    try (InputStream in = Files.newInputStream(path)) {
-      in.skipNBytes(offset);
+    try (InputStream in = storage.open(path, offset)) {
       while (bytes < length) {
         byte[] frame = nextFrame(in);
         if (frame.length == 0) {
@@ -125,8 +135,6 @@ record SnapshotFile(Path path, int partition, Position position, long offset, lo
         digest.update(frame);
         bytes += Frames.read(frame, bytes, frames);
       }
-    } catch (EOFException early) {
-      throw new MalformedException("it ends before partition " + partition);
     }
     return new BackupManifest.Part(position, bytes, HexFormat.of().formatHex(digest.digest()));
   }

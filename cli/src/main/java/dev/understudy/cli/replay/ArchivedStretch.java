@@ -1,5 +1,6 @@
 package dev.understudy.cli.replay;
 
+import dev.understudy.cli.backup.storage.Storage;
 import dev.understudy.cli.backup.SavedBackup;
 import dev.understudy.cli.cluster.Linux;
 import dev.understudy.env.Completion;
@@ -28,7 +29,7 @@ public final class ArchivedStretch implements ReplayInput {
   private final Path scratch;
   private final BlockingLoop loop;
 
-  public ArchivedStretch(Path directory, int partition) throws IOException {
+  public ArchivedStretch(Storage directory, int partition) throws IOException {
     this.partition = partition;
     backup = new SavedBackup(directory);
     position = backup.position(partition);

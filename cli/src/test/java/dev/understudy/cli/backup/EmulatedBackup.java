@@ -241,9 +241,10 @@ public final class EmulatedBackup implements LogTail.Listener, Snapshots, AutoCl
   public void close() throws IOException {
     file.sync(synced);
     file.close();
-    new BackupManifest(
-            plan.cluster(), plan.began(), plan.schema(), List.copyOf(saved.values()), plan.starts())
-        .write(directory.finished());
+    directory.write(
+        directory.finished(),
+        new BackupManifest(
+            plan.cluster(), plan.began(), plan.schema(), List.copyOf(saved.values()), plan.starts()));
   }
 
   /** A cluster of e2c9c0e7 refuses marks of any format but the first. */

@@ -42,7 +42,7 @@ final class HandmadeArchive {
             NO_SCHEMA,
             saved.stream().map(position -> new BackupManifest.Part(position, 0, "")).toList(),
             saved.stream().map(position -> START).toList());
-    manifest.write(names.finished());
+    names.write(names.finished(), manifest);
     Files.write(names.archive(manifest), blocks.toByteArray());
     try (OutputStream end = Files.newOutputStream(names.archiveEnd(manifest))) {
       append(end, Archive.END.toBytes(new Archive.End(blocks.size(), BEGAN + 10_000)));

@@ -86,7 +86,7 @@ public final class Interruptions {
   /** Each partition has taken its first two steps. */
   public static void restoreHalfway(Path from, String... clusterOptions) throws IOException {
     BackupDirectory directory = new BackupDirectory(from);
-    BackupManifest backup = BackupManifest.read(directory.finished());
+    BackupManifest backup = directory.read(directory.finished());
     try (Partitions partitions = connect(clusterOptions)) {
       for (SnapshotFile file : directory.files()) {
         partitions.write(file.partition(), RestoreStep.bare(backup.id(), 0, false));

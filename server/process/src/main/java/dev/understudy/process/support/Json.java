@@ -58,8 +58,13 @@ public final class Json {
   }
 
   public static <T> T read(Path file, Class<T> type) throws IOException {
+    return parse(file.toString(), Files.readAllBytes(file), type);
+  }
+
+  /** The file is named in complaints. */
+  public static <T> T parse(String file, byte[] bytes, Class<T> type) throws IOException {
     try {
-      T value = MAPPER.readValue(Files.readAllBytes(file), type);
+      T value = MAPPER.readValue(bytes, type);
       if (value == null) {
         throw new IllegalArgumentException(file + " holds nothing");
       }
@@ -72,7 +77,10 @@ public final class Json {
 
   public static void write(Path file, Object value, FileAttribute<?>... attributes)
       throws IOException {
-    DurableFiles.replace(
-        file, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(value), attributes);
+    DurableFiles.replace(file, pretty(value), attributes);
+  }
+
+  public static byte[] pretty(Object value) throws IOException {
+    return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(value);
   }
 }
