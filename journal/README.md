@@ -134,6 +134,7 @@ One file for each design decision: the problem, the options tried with their num
 - [Streams of partitions](streams.md)
 - [Regrouping streams](regrouping.md)
 - [Following streams, and backups of 100,000 partitions](following-streams.md)
+- [Backups in object storage](object-storage.md)
 - [The memory store is behind the first release](memory-store-behind.md)
 - [Pacing that follows the load](pacing.md)
 - [Offering and checking 2 million requests a second](large-loads.md)

@@ -1,15 +1,13 @@
 package dev.understudy.cli;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import dev.understudy.cli.backup.storage.LocalStorage;
-import dev.understudy.cli.backup.storage.Storage;
 import dev.understudy.cli.backup.BackupWriter;
 import dev.understudy.cli.backup.Exporter;
 import dev.understudy.cli.backup.Partitions;
 import dev.understudy.cli.backup.Reopener;
 import dev.understudy.cli.backup.Restorer;
 import dev.understudy.cli.backup.StandbyOperations;
+import dev.understudy.cli.backup.storage.LocalStorage;
+import dev.understudy.cli.backup.storage.Storage;
 import dev.understudy.cli.options.ClusterOptions;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.process.support.Json;
@@ -27,6 +25,8 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -135,7 +135,8 @@ final class BackupCommands {
       int count = Ranges.require("the N of --part", Integer.parseInt(share.group(2)), 1, 1000);
       int own = Ranges.require("the I of --part", Integer.parseInt(share.group(1)), 1, count);
       try (Storage place = storage;
-          Partitions partitions = own == 1 && FOREVER.equals(archiving) ? connect(FOREVER) : connect()) {
+          Partitions partitions =
+              own == 1 && FOREVER.equals(archiving) ? connect(FOREVER) : connect()) {
         BackupWriter backupWriter =
             new BackupWriter(partitions, place, copiesAtOnce(partitions), count);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(backupWriter)));

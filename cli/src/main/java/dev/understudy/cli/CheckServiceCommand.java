@@ -1,9 +1,9 @@
 package dev.understudy.cli;
 
-import dev.understudy.cli.backup.storage.Storage;
 import dev.understudy.cli.backup.Partitions;
 import dev.understudy.cli.backup.SavedBackup;
 import dev.understudy.cli.backup.StoredStates;
+import dev.understudy.cli.backup.storage.Storage;
 import dev.understudy.cli.cluster.LocalCluster;
 import dev.understudy.cli.cluster.LocalProcess;
 import dev.understudy.cli.options.ClusterOptions;
@@ -16,7 +16,6 @@ import dev.understudy.runtime.Security;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.schema.Schema;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package dev.understudy.cli;
 
+import dev.understudy.cli.backup.SavedBackup;
 import dev.understudy.cli.backup.storage.LocalStorage;
 import dev.understudy.cli.backup.storage.Storage;
-import dev.understudy.cli.backup.SavedBackup;
 import dev.understudy.cli.cluster.ClusterFile;
 import dev.understudy.cli.cluster.ClusterLayout;
 import dev.understudy.cli.cluster.FreePorts;
@@ -235,7 +235,8 @@ final class ClusterUpCommand implements Callable<Integer> {
 
   private int partitionsOf(String origin) {
     if (Files.isDirectory(Path.of(origin)) || !origin.contains(":") || origin.contains("://")) {
-      return SavedBackup.partitionsIn(origin.contains("://") ? Storage.at(origin) : new LocalStorage(Path.of(origin)));
+      return SavedBackup.partitionsIn(
+          origin.contains("://") ? Storage.at(origin) : new LocalStorage(Path.of(origin)));
     }
     try (Operations other =
         new Operations(Address.parseAll(origin), launch.security.security(Rights.OPERATOR))) {

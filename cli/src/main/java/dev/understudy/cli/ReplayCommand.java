@@ -1,7 +1,7 @@
 package dev.understudy.cli;
 
-import dev.understudy.cli.backup.storage.Storage;
 import dev.understudy.api.ServiceException;
+import dev.understudy.cli.backup.storage.Storage;
 import dev.understudy.cli.replay.ArchivedStretch;
 import dev.understudy.cli.replay.NodeStretch;
 import dev.understudy.cli.replay.Replay;

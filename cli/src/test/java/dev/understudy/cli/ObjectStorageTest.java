@@ -104,7 +104,14 @@ class ObjectStorageTest {
       }
     }
     List<Fate> turns =
-        List.of(Fate.FAILED, Fate.PASSED, Fate.THROTTLED, Fate.ANSWER_LOST, Fate.PASSED, Fate.PASSED, Fate.PASSED);
+        List.of(
+            Fate.FAILED,
+            Fate.PASSED,
+            Fate.THROTTLED,
+            Fate.ANSWER_LOST,
+            Fate.PASSED,
+            Fate.PASSED,
+            Fate.PASSED);
     AtomicInteger requests = new AtomicInteger();
     try (ObjectStore.Relay rough =
         store.new Relay((method, path) -> turns.get(requests.getAndIncrement() % turns.size()))) {
@@ -114,7 +121,9 @@ class ObjectStorageTest {
       assertEquals(15, report.get("kept").asInt());
       assertEquals(
           16,
-          store.keysUnder("rough/files/partition-").stream().filter(key -> key.endsWith(".end")).count());
+          store.keysUnder("rough/files/partition-").stream()
+              .filter(key -> key.endsWith(".end"))
+              .count());
       assertTrue(store.keysUnder("rough/files/partition-").size() > 16);
 
       OneNode target = start(16);
@@ -166,14 +175,17 @@ class ObjectStorageTest {
         store
         .new Relay(
             (method, path) ->
-                method.equals("PUT") && path.contains("partition-2-") ? Fate.SWALLOWED : Fate.PASSED)) {
+                method.equals("PUT") && path.contains("partition-2-")
+                    ? Fate.SWALLOWED
+                    : Fate.PASSED)) {
       run(lossy.port(), source, "backup", "--to", place).refuses(1, "is missing");
     }
     OneNode target = start(4);
     run(target, "restore", "--from", place).exits(0);
     assertEquals(List.of("first"), target.inbox("u7"));
 
-    assertEquals(3, run(source, "backup", "--to", place, "--resume", "--json").json().get("kept").asInt());
+    assertEquals(
+        3, run(source, "backup", "--to", place, "--resume", "--json").json().get("kept").asInt());
     store.send("DELETE", "/chat/" + store.keysUnder("false/files/partition-").get(0), new byte[0]);
     target.down();
     target = start(4);

@@ -180,7 +180,10 @@ final class ObjectStore implements AutoCloseable {
                 body,
                 headers);
         if (fate != Fate.ANSWER_LOST) {
-          answer.headers().firstValue("ETag").ifPresent(tag -> exchange.getResponseHeaders().set("ETag", tag));
+          answer
+              .headers()
+              .firstValue("ETag")
+              .ifPresent(tag -> exchange.getResponseHeaders().set("ETag", tag));
           answer(exchange, answer.statusCode(), answer.body());
         }
       } catch (InterruptedException closed) {

@@ -14,6 +14,7 @@ import dev.understudy.service.consumers.GroupSettings;
 import dev.understudy.service.events.StoredEvent;
 import dev.understudy.simulation.TestConsumer.Got;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -30,6 +31,9 @@ final class TokenConsumers {
   /** What was done, and stored as done, before any fault. */
   private final List<Got> early;
 
+  /** The same, with what a regrouping made the source deliver again before it was stored. */
+  private final List<Got> earlyDeliveries;
+
   /** How the data has come to the second cluster. */
   enum Move {
     RESTORE,
@@ -45,6 +49,10 @@ final class TokenConsumers {
     regions.run(ofSeconds(3));
     early = List.copyOf(first.got);
     regions.run(ofSeconds(2));
+    earlyDeliveries =
+        regions.count("manager: streams are regrouped") == 0
+            ? early.stream().distinct().toList()
+            : List.copyOf(first.got);
   }
 
   private boolean create(Client client) {
@@ -113,7 +121,7 @@ final class TokenConsumers {
               .flatMap(consumer -> consumer.got.stream())
               .filter(each::equals)
               .count();
-      assertEquals(1, times, seed + ": " + each);
+      assertEquals(Collections.frequency(earlyDeliveries, each), times, seed + ": " + each);
     }
     var standing = regions.standby.steadyStatus().laterCalls().groups().get(0);
     assertEquals(List.of(0L, poisoned), List.of(standing.lagMillis(), standing.failed()), seed);

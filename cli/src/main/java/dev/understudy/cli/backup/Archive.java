@@ -98,7 +98,9 @@ final class Archive {
     }
     long offset = 0;
     long throughMillis = Instant.parse(backup.began()).toEpochMilli();
-    try (InputStream in = new BufferedInputStream(local == null ? storage.open(file, 0) : Files.newInputStream(local), 1 << 20)) {
+    try (InputStream in =
+        new BufferedInputStream(
+            local == null ? storage.open(file, 0) : Files.newInputStream(local), 1 << 20)) {
       byte[] schema = backup.schema();
       while (offset < synced.bytes) {
         byte[] block = Blocks.next(in, file);

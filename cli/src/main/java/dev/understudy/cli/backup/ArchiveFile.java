@@ -1,18 +1,9 @@
 package dev.understudy.cli.backup;
 
 import dev.understudy.cli.backup.storage.Storage;
-import dev.understudy.cli.support.Failure;
 import dev.understudy.process.support.Blocks;
-import dev.understudy.runtime.disk.DurableFiles;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** An archive that is open for appending, with the file that tells its end. */
@@ -29,7 +20,9 @@ final class ArchiveFile implements AutoCloseable {
   ArchiveFile(BackupDirectory directory, BackupManifest backup, Archive.End end)
       throws IOException {
     appender =
-        directory.storage().append(directory.archive(backup), directory.archiveEnd(backup), end.bytes());
+        directory
+            .storage()
+            .append(directory.archive(backup), directory.archiveEnd(backup), end.bytes());
     sync(end);
   }
 

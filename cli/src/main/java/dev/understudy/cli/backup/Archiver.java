@@ -11,7 +11,6 @@ import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.runtime.Halt;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
-import dev.understudy.runtime.disk.DurableFiles;
 import dev.understudy.state.archive.LogLinks;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.archive.LogTail;
@@ -248,7 +247,11 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
         .allMatch(each -> lineages.get(each.getKey()).agreesWith(each.getValue()));
   }
 
-  /** Ends the archive where it has been synced, and returns that time. Any thread may call it. */
+  /**
+   * Ends the archive where it has been synced, and returns that time. Any thread may call it.
+   *
+   * @param isInAHurry whether the process is being ended, and cannot wait for a slow last sync
+   */
   Instant stop(boolean isInAHurry) {
     closed = true;
     if (isInAHurry) {
@@ -352,10 +355,11 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
   private boolean keepSyncing() {
     try {
       for (long syncs = 1; !closed; syncs++) {
-        sync(syncs % SYNCS_PER_LOOK == 0, false);
+        sync(syncs % SYNCS_PER_LOOK == 0);
         Waiting.millis(file.pauseMillis());
       }
-      sync(true, true);
+      sync(true);
+      directory.storage().verify(Set.copyOf(savedFiles.values()), true);
       isVerified = true;
     } catch (Failure lost) {
       loss = lost;
@@ -366,9 +370,9 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
     return true;
   }
 
-  private void sync(boolean looksForAll, boolean isLast) throws IOException {
+  private void sync(boolean looksForAll) throws IOException {
     if (looksForAll) {
-      directory.storage().verify(Set.copyOf(savedFiles.values()), isLast);
+      directory.storage().verify(Set.copyOf(savedFiles.values()), false);
     }
     long heardNanos = allCaughtUpNanos();
     Archive.End end = env.call(this::written).join();

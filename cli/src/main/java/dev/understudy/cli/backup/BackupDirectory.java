@@ -1,16 +1,11 @@
 package dev.understudy.cli.backup;
 
-import java.io.InputStream;
 import dev.understudy.cli.backup.storage.LocalStorage;
 import dev.understudy.cli.backup.storage.Storage;
-import dev.understudy.runtime.disk.DurableFiles;
 import dev.understudy.state.machine.Position;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.io.InputStream;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.FileAttribute;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -18,7 +13,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** The names of a backup's files, wherever they are kept. */
 record BackupDirectory(Storage storage) {

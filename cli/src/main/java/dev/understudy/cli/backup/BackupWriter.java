@@ -1,19 +1,16 @@
 package dev.understudy.cli.backup;
 
-import dev.understudy.process.support.Json;
-import java.io.Closeable;
 import dev.understudy.cli.backup.storage.Shares;
 import dev.understudy.cli.backup.storage.Storage;
 import dev.understudy.cli.support.Failure;
-import dev.understudy.runtime.disk.DurableFiles;
+import dev.understudy.process.support.Json;
 import dev.understudy.service.schema.Schema;
 import dev.understudy.service.schema.UpgradeRules;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.machine.Position;
+import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,7 +22,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -44,6 +40,7 @@ public final class BackupWriter {
 
   /** Those of the states that it has saved or kept. */
   private final Set<Path> files = ConcurrentHashMap.newKeySet();
+
   private volatile byte[] schema;
   private volatile @Nullable Supplier<Report> ending;
 
@@ -100,7 +97,8 @@ public final class BackupWriter {
     try (Fetcher fetcher = new Fetcher(partitions, scratch, atOnce, sweep)) {
       PreviousBackup.requireSameCluster(partitions, directory);
       BackupManifest backup = directory.read(directory.finished());
-      if (BackupManifest.isOfEarlierRelease(directory.finished(), directory.bytesOf(directory.finished()))) {
+      if (BackupManifest.isOfEarlierRelease(
+          directory.finished(), directory.bytesOf(directory.finished()))) {
         raiseFormatOf(backup);
       }
       Archive earlier = new Archive(directory, backup);
@@ -286,10 +284,8 @@ public final class BackupWriter {
   }
 
   private BackupManifest saveAll(
-      Fetcher fetcher,
-      BackupManifest plan,
-      List<SnapshotFile> usable,
-      @Nullable Archiver archiver) throws IOException {
+      Fetcher fetcher, BackupManifest plan, List<SnapshotFile> usable, @Nullable Archiver archiver)
+      throws IOException {
     Saving saving = new Saving(fetcher, plan, usable, archiver);
     saving.save(partitionsOf(1));
     for (int share = 2; shares != null && share <= shareCount; share++) {
@@ -351,7 +347,8 @@ public final class BackupWriter {
       List<Account.State> states = saving.saved.values().stream().map(Account.State::of).toList();
       all.handIn(share, Json.utf8(new Account(states, kept.get())), files, directory.finished());
       long bytes = states.stream().mapToLong(each -> each.part.bytes()).sum();
-      return new Report(plan.cluster(), plan.began(), plan.began(), states.size(), kept.get(), bytes);
+      return new Report(
+          plan.cluster(), plan.began(), plan.began(), states.size(), kept.get(), bytes);
     }
   }
 
@@ -361,7 +358,11 @@ public final class BackupWriter {
       static State of(Saved saved) {
         SnapshotFile file = saved.file;
         return new State(
-            file.path().getFileName().toString(), file.partition(), file.offset(), file.length(), saved.part);
+            file.path().getFileName().toString(),
+            file.partition(),
+            file.offset(),
+            file.length(),
+            saved.part);
       }
     }
   }
@@ -392,7 +393,11 @@ public final class BackupWriter {
     private final Map<Integer, List<SnapshotFile>> candidates;
     private final @Nullable Archiver archiver;
 
-    Saving(Fetcher fetcher, BackupManifest plan, List<SnapshotFile> usable, @Nullable Archiver archiver) {
+    Saving(
+        Fetcher fetcher,
+        BackupManifest plan,
+        List<SnapshotFile> usable,
+        @Nullable Archiver archiver) {
       this.fetcher = fetcher;
       this.archiver = archiver;
       candidates = usable.stream().collect(Collectors.groupingBy(SnapshotFile::partition));
@@ -403,10 +408,13 @@ public final class BackupWriter {
     void save(List<Integer> some) {
       accept(
           new PartitionSweep(some.size())
-              .run("checking what is saved", atOnce, at -> keep(candidates.getOrDefault(some.get(at), List.of())))
-              .stream()
-              .flatMap(Optional::stream)
-              .toList());
+                  .run(
+                      "checking what is saved",
+                      atOnce,
+                      at -> keep(candidates.getOrDefault(some.get(at), List.of())))
+                  .stream()
+                  .flatMap(Optional::stream)
+                  .toList());
       fetcher.fetchAll(
           "saving",
           some.stream().filter(at -> !saved.containsKey(at)).toList(),
@@ -527,7 +535,10 @@ public final class BackupWriter {
             : directory.file(first.partition(), first.position()).path();
     directory.storage().put(first.path(), target);
     return IntStream.range(0, drafts.size())
-        .mapToObj(at -> new Saved(drafts.get(at).movedTo(directory.storage(), target), listed.get(at).part()))
+        .mapToObj(
+            at ->
+                new Saved(
+                    drafts.get(at).movedTo(directory.storage(), target), listed.get(at).part()))
         .toList();
   }
 }

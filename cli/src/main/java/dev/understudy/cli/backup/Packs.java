@@ -1,6 +1,5 @@
 package dev.understudy.cli.backup;
 
-import java.io.InputStream;
 import dev.understudy.cli.backup.storage.Storage;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Decoder;
@@ -9,8 +8,7 @@ import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.protocol.wire.Records;
 import dev.understudy.state.snapshot.Frames;
 import java.io.IOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -45,7 +43,8 @@ final class Packs {
     this.directory = directory;
     for (String name : backup.packs()) {
       try {
-        packed.putAll(read(directory.storage(), directory.requirePresent(directory.path().resolve(name))));
+        packed.putAll(
+            read(directory.storage(), directory.requirePresent(directory.path().resolve(name))));
       } catch (IllegalArgumentException unusable) {
         if (needsAll) {
           throw unusable;
@@ -78,7 +77,8 @@ final class Packs {
     for (Listed each : listOf(storage, pack)) {
       files.put(
           each,
-          new SnapshotFile(storage, pack, each.partition, each.part.position(), offset, each.part.bytes()));
+          new SnapshotFile(
+              storage, pack, each.partition, each.part.position(), offset, each.part.bytes()));
       offset += each.part.bytes();
     }
     return files;
@@ -105,7 +105,8 @@ final class Packs {
     }
   }
 
-  private static byte[] bytesAt(Storage storage, Path pack, long offset, int length) throws IOException {
+  private static byte[] bytesAt(Storage storage, Path pack, long offset, int length)
+      throws IOException {
     try (InputStream in = storage.open(pack, offset)) {
       return in.readNBytes(length);
     }

@@ -175,7 +175,7 @@ public final class Partitions implements AutoCloseable {
     return new PartitionSweep(some.size())
         .ask(
             "asking the primaries",
-            env::execute,
+            env,
             (at, then, failed) ->
                 primaries.read(
                     some.get(at), RestoreStep.bare(0, 0, false), decoding(then), failed));
@@ -248,7 +248,7 @@ public final class Partitions implements AutoCloseable {
         new PartitionSweep(all.size())
             .ask(
                 "comparing histories",
-                env::execute,
+                env,
                 (at, then, failed) -> {
                   LogMessage.Reached each = all.get(at);
                   logLinks.askPrimary(
@@ -294,7 +294,7 @@ public final class Partitions implements AutoCloseable {
     return new PartitionSweep(count)
         .ask(
             activity,
-            env::execute,
+            env,
             (at, then, failed) -> primaries.write(at, steps.apply(at), decoding(then), failed));
   }
 

@@ -1,19 +1,17 @@
 package dev.understudy.cli.backup;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.io.Closeable;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.ProgressLine;
 import dev.understudy.process.support.Waiting;
-import dev.understudy.runtime.disk.DurableFiles;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.machine.Position;
+import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,10 +33,7 @@ final class PreviousBackup {
     this.partitions = partitions;
     this.directory = directory;
     requireSameCluster(partitions, directory);
-    finished =
-        directory.has(directory.finished())
-            ? directory.read(directory.finished())
-            : null;
+    finished = directory.has(directory.finished()) ? directory.read(directory.finished()) : null;
     if (finished != null) {
       try (Closeable lock = directory.storage().tryToReplace(directory.finished())) {
         if (lock == null) {

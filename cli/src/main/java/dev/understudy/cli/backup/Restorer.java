@@ -7,7 +7,6 @@ import dev.understudy.state.ids.Restoration.Stage;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.RestoreStep.Standing;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.IntFunction;

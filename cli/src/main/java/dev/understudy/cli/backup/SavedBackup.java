@@ -1,17 +1,15 @@
 package dev.understudy.cli.backup;
 
-import java.io.Closeable;
 import dev.understudy.cli.backup.storage.LocalStorage;
 import dev.understudy.cli.backup.storage.Storage;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.protocol.Entry;
-import dev.understudy.runtime.disk.DurableFiles;
 import dev.understudy.service.schema.UpgradeRules;
 import dev.understudy.state.archive.ChangesSinceSave;
 import dev.understudy.state.machine.Position;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;

@@ -10,11 +10,9 @@ import dev.understudy.state.machine.Position;
 import dev.understudy.state.snapshot.Frames;
 import dev.understudy.state.snapshot.SnapshotId;
 import dev.understudy.state.snapshot.SnapshotReader;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.MessageDigest;
@@ -30,7 +28,8 @@ import java.util.function.Consumer;
  * @param offset where it begins, in a file that it shares with others
  * @param length how much of such a file it takes, or {@link #WHOLE}
  */
-record SnapshotFile(Storage storage, Path path, int partition, Position position, long offset, long length) {
+record SnapshotFile(
+    Storage storage, Path path, int partition, Position position, long offset, long length) {
   private static final long WHOLE = Long.MAX_VALUE;
   private static final int HEADER_BYTES = 8;
 

@@ -1,7 +1,7 @@
 package dev.understudy.cli.replay;
 
-import dev.understudy.cli.backup.storage.Storage;
 import dev.understudy.cli.backup.SavedBackup;
+import dev.understudy.cli.backup.storage.Storage;
 import dev.understudy.cli.cluster.Linux;
 import dev.understudy.env.Completion;
 import dev.understudy.protocol.Entry;

@@ -244,7 +244,11 @@ public final class EmulatedBackup implements LogTail.Listener, Snapshots, AutoCl
     directory.write(
         directory.finished(),
         new BackupManifest(
-            plan.cluster(), plan.began(), plan.schema(), List.copyOf(saved.values()), plan.starts()));
+            plan.cluster(),
+            plan.began(),
+            plan.schema(),
+            List.copyOf(saved.values()),
+            plan.starts()));
   }
 
   /** A cluster of e2c9c0e7 refuses marks of any format but the first. */

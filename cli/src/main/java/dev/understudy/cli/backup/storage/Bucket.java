@@ -176,7 +176,8 @@ final class Bucket implements Closeable {
           call(
               () ->
                   client
-                      .getObjectAsBytes(request -> request.bucket(name).key(prefix + key).range(range))
+                      .getObjectAsBytes(
+                          request -> request.bucket(name).key(prefix + key).range(range))
                       .asByteArrayUnsafe());
       if (bytes.length == length) {
         return bytes;
@@ -196,7 +197,9 @@ final class Bucket implements Closeable {
                 .map(
                     each ->
                         new Listed(
-                            each.key().substring(prefix.length()), each.size(), each.lastModified()))
+                            each.key().substring(prefix.length()),
+                            each.size(),
+                            each.lastModified()))
                 .toList());
   }
 

@@ -97,7 +97,8 @@ final class BucketArchive implements Storage.Appender {
   public void sync(long bytes, byte[] end) throws IOException {
     byte[] all = takeUnsent();
     for (int from = 0; from < all.length; from += Versions.PIECE_BYTES) {
-      byte[] piece = Arrays.copyOfRange(all, from, Math.min(all.length, from + Versions.PIECE_BYTES));
+      byte[] piece =
+          Arrays.copyOfRange(all, from, Math.min(all.length, from + Versions.PIECE_BYTES));
       bucket.put(keyOf(name, term, sentBytes), piece);
       sentBytes += piece.length;
     }

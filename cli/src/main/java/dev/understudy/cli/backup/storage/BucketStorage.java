@@ -208,7 +208,8 @@ public final class BucketStorage implements Storage {
   public void put(Path draft, Path file) throws IOException {
     try (InputStream in = Files.newInputStream(draft)) {
       files.put(
-          nameOf(file), Versions.write(bucket, state().term(), nameOf(file), in, Files.size(draft)));
+          nameOf(file),
+          Versions.write(bucket, state().term(), nameOf(file), in, Files.size(draft)));
     }
     Files.delete(draft);
   }
@@ -319,7 +320,9 @@ public final class BucketStorage implements Storage {
       Log log = state().archives().get(nameOf(file));
       boolean isWhole =
           log != null
-              ? BucketArchive.piecesOf(bucket, nameOf(file), log).stream().mapToLong(Piece::bytes).sum()
+              ? BucketArchive.piecesOf(bucket, nameOf(file), log).stream()
+                      .mapToLong(Piece::bytes)
+                      .sum()
                   == log.bytes()
               : endIn(file) != null || (version != null && version.equals(there.get(version.id())));
       if (!isWhole) {

@@ -93,7 +93,8 @@ final class Control {
     if (bucket.putIf(KEY, same, "\"" + "0".repeat(32) + "\"") != null
         || bucket.putIf(KEY, same, null) != null) {
       throw new Failure(
-          bucket + " ignores If-Match or If-None-Match, so two backups could spoil each other there");
+          bucket
+              + " ignores If-Match or If-None-Match, so two backups could spoil each other there");
     }
   }
 

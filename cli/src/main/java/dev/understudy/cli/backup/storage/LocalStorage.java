@@ -148,7 +148,9 @@ public record LocalStorage(Path root) implements Storage {
    */
   private void unshare(Path file) throws IOException {
     if (exists(file) && (Integer) Files.getAttribute(file, "unix:nlink") > 1) {
-      put(Files.copy(file, incoming().resolve("archive"), StandardCopyOption.REPLACE_EXISTING), file);
+      put(
+          Files.copy(file, incoming().resolve("archive"), StandardCopyOption.REPLACE_EXISTING),
+          file);
       sync();
     }
   }

@@ -52,7 +52,8 @@ final class Pieces {
         }
         Piece piece = found.getValue();
         long start = (at - piece.offset) / BLOCK_BYTES * BLOCK_BYTES;
-        byte[] block = load(new Block(piece.key, start, (int) Math.min(BLOCK_BYTES, piece.bytes - start)));
+        byte[] block =
+            load(new Block(piece.key, start, (int) Math.min(BLOCK_BYTES, piece.bytes - start)));
         int skipped = (int) (at - piece.offset - start);
         int count = Math.min(length, block.length - skipped);
         System.arraycopy(block, skipped, into, offset, count);
@@ -67,7 +68,8 @@ final class Pieces {
     synchronized (blocks) {
       loading =
           blocks.computeIfAbsent(
-              block, absent -> new FutureTask<>(() -> bucket.get(block.key, block.offset, block.bytes)));
+              block,
+              absent -> new FutureTask<>(() -> bucket.get(block.key, block.offset, block.bytes)));
       if (blocks.size() > MOST_BLOCKS) {
         blocks.remove(blocks.keySet().iterator().next());
       }

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.UUID;
 
 /**
- * Shows others that a command is at work in a bucket, by an object that it keeps rewriting. That
- * is only a courtesy: no backup's safety rests on it.
+ * Shows others that a command is at work in a bucket, by an object that it keeps rewriting. That is
+ * only a courtesy: no backup's safety rests on it.
  */
 final class Presence implements Closeable {
   /** One that has not been rewritten for so long, by the store's clock, has ended. */
@@ -38,10 +38,15 @@ final class Presence implements Closeable {
     return !isClosed;
   }
 
-  private boolean keepRenewing() throws IOException {
-    do {
+  private boolean keepRenewing() {
+    for (boolean isOpen = true; isOpen; ) {
       Waiting.millis(PAUSE_MILLIS);
-    } while (renew());
+      try {
+        isOpen = renew();
+      } catch (IOException unreached) {
+        // The command's own requests report a store that stays away.
+      }
+    }
     return true;
   }
 
@@ -49,7 +54,11 @@ final class Presence implements Closeable {
   boolean sees(String role) throws IOException {
     List<Bucket.Listed> all = bucket.list(FOLDER);
     Instant oldest =
-        all.stream().map(Bucket.Listed::modified).max(Instant::compareTo).orElse(Instant.EPOCH).minus(LAPSE);
+        all.stream()
+            .map(Bucket.Listed::modified)
+            .max(Instant::compareTo)
+            .orElse(Instant.EPOCH)
+            .minus(LAPSE);
     boolean isThere = false;
     for (Bucket.Listed each : all) {
       if (each.modified().isBefore(oldest)) {

@@ -16,8 +16,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets several machines make one backup. The first plans and commits it. Each other saves its
- * share in the first's term, and hands in an account of it.
+ * Lets several machines make one backup. The first plans and commits it. Each other saves its share
+ * in the first's term, and hands in an account of it.
  */
 public final class Shares {
   private static final String FOLDER = "shares/";
@@ -57,7 +57,9 @@ public final class Shares {
     for (; System.nanoTime() - beganNanos < patience.toNanos(); Waiting.millis(LOOK_MILLIS)) {
       Control control = new Control(storage.bucket);
       String id = control.state().manifests().get(plan.getFileName().toString());
-      if (id != null && Versions.termOf(id) == control.state().term() && own.sees(BucketStorage.WRITER)) {
+      if (id != null
+          && Versions.termOf(id) == control.state().term()
+          && own.sees(BucketStorage.WRITER)) {
         storage.load(control);
         return storage.scratch();
       }
@@ -75,13 +77,16 @@ public final class Shares {
       if (id != null && Versions.termOf(id) == term) {
         return;
       } else if (state.term() != term || !isLed) {
-        throw new Failure("part 1 has not finished this backup. Run all parts again, with --resume.");
+        throw new Failure(
+            "part 1 has not finished this backup. Run all parts again, with --resume.");
       }
       isLed = storage.presence().sees(BucketStorage.WRITER);
     }
   }
 
-  /** Waits for a share's account, and takes up its files. It is null if nobody is working on one. */
+  /**
+   * Waits for a share's account, and takes up its files. It is null if nobody is working on one.
+   */
   public byte @Nullable [] collect(int share) throws IOException {
     for (boolean isAwaited = true; ; Waiting.millis(LOOK_MILLIS)) {
       Bucket.Document found = storage.bucket.get(keyOf(share));
