@@ -38,7 +38,7 @@ public final class PrimaryBalancer {
   private static final long STEP_NANOS = 50_000_000L;
 
   /** Where others do without this node, the writes that it leads are the only ones that wait. */
-  private static final long LEFT_OUT_MICROS = 100_000;
+  private static final long LEFT_OUT_MICROS = 300_000;
 
   private static final long NEVER = Long.MAX_VALUE;
 
