@@ -12,6 +12,7 @@ public record NodeStats(
     int serving,
     int peers,
     long writes,
+    long writesUnderThreeCopies,
     long reads,
     long refused,
     long heldBytes,
@@ -20,5 +21,5 @@ public record NodeStats(
     int copies) {
 
   /** The figures of a node that has not registered yet. */
-  public static final NodeStats NONE = new NodeStats(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+  public static final NodeStats NONE = new NodeStats(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 }

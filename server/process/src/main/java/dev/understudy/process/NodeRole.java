@@ -138,6 +138,10 @@ public final class NodeRole implements ProcessRole, Observer {
         .gauge("node_serving", "Partitions led that take requests.", stats.serving())
         .gauge("node_peers", "Nodes that share a partition with this one.", stats.peers())
         .counter("node_writes", "Writes taken as primary.", stats.writes())
+        .counter(
+            "node_writes_under_three_copies",
+            "Those of them that were answered with fewer than three members.",
+            stats.writesUnderThreeCopies())
         .counter("node_reads", "Reads taken as primary.", stats.reads())
         .counter("node_refused", "Requests refused.", stats.refused())
         .gauge(

@@ -12,6 +12,7 @@ public final class Counters {
   private static final int BUSIEST_REPORTED = 8;
 
   public long writes;
+  long writesUnderThreeCopies;
   public long reads;
 
   private final Replicas node;
@@ -100,6 +101,7 @@ public final class Counters {
         primaries - node.host.waiting.notServing().size(),
         node.host.links.size(),
         writes,
+        writesUnderThreeCopies,
         reads,
         refused,
         node.admission.heldBytes(),

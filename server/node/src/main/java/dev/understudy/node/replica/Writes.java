@@ -626,6 +626,7 @@ public final class Writes {
         led.node.largeResults.sizes.onResult(method, body.length);
       }
       led.node.counters.writes++;
+      led.node.counters.writesUnderThreeCopies += led.primary.memberCount < 3 ? 1 : 0;
       caller.answer(tag, outcome, body);
       if (retries != null) {
         retries.forEach(retry -> retry.accept(outcome, body));

@@ -64,6 +64,7 @@ public final class Primary implements ReplicaRole {
   // Kept from the configuration, as every ack would otherwise walk its lists.
   private boolean allowedToCommit;
   private List<Member> members = List.of();
+  public int memberCount;
 
   /** Restored managers would trust a member that has left, unless this disk shows them wrong. */
   private boolean isDropUnsynced;
@@ -237,6 +238,7 @@ public final class Primary implements ReplicaRole {
     allowedToCommit = config.allowsCommits();
     noteLeavers(config);
     members = config.members();
+    memberCount = members.size();
     hasItsMembers =
         allowedToCommit
             && config.members().contains(replica.node.self)
