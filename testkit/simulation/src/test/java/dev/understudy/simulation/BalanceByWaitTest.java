@@ -11,6 +11,7 @@ import dev.understudy.protocol.operations.Event;
 import dev.understudy.workload.report.Report;
 import dev.understudy.workload.scenario.Scenario;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,6 +97,41 @@ class BalanceByWaitTest {
       fleet.story.await(() -> fleet.held(0) == 3 * BusyFleet.EVEN_SHARE);
       assertEquals(0, fleet.story.count(Seen.decidedOn(0, Event.Kind.NODE_BACK)));
       assertEquals(0, fleet.story.count(Seen.copyReceived()));
+    }
+  }
+
+  @Test
+  void aGrownFleetEvensOutItsPrimaries() {
+    try (Story story =
+        new Story(
+            1,
+            "fleet.nodes",
+            9,
+            "fleet.racks",
+            3,
+            "fleet.partitions",
+            450,
+            "settings.copy_delay",
+            "1s")) {
+      for (int node = 0; node < 3; node++) {
+        story.stop(node, Machine::kill);
+        story.run(ofSeconds(15));
+      }
+      assertTrue(
+          story
+              .configs()
+              .flatMap(config -> config.members().stream())
+              .allMatch(member -> member.node() >= 3));
+
+      IntStream.range(0, 3).forEach(story::start);
+      story.run(ofSeconds(60));
+      for (int node = 0; node < 9; node++) {
+        int each = node;
+        assertEquals(
+            50,
+            (double) story.configs().filter(config -> config.primary().node() == each).count(),
+            5);
+      }
     }
   }
 

@@ -11,6 +11,12 @@ final class Invitations {
   private static final long SECOND_NANOS = 1_000_000_000L;
   private static final long STEP_NANOS = 400_000_000L;
 
+  /** The first primaries bring new code into use, and the compilers take a while to begin. */
+  private static final long FIRST_STEPS_NANOS = SECOND_NANOS;
+
+  /** A step is among the first while the node leads less than this part of what a peer does. */
+  private static final int FEW_DIVISOR = 8;
+
   /** If it sheds within this time after it has asked, it has asked for too much. */
   private static final long TRIAL_NANOS = 5 * SECOND_NANOS;
 
@@ -28,6 +34,8 @@ final class Invitations {
   private long trialEndNanos;
   private long restNanos = FIRST_REST_NANOS;
   private int turn;
+  private int ledBefore;
+  private int fewPrimaries;
 
   void onShed(long now) {
     if (now < trialEndNanos) {
@@ -39,6 +47,10 @@ final class Invitations {
 
   /** Comes at each tick at which calls here have lately waited no longer than elsewhere. */
   void onCalm(int primaries, Collection<Receiver> peers, long now) {
+    if (primaries > ledBefore && primaries <= fewPrimaries) {
+      dueNanos = Math.max(dueNanos, now + FIRST_STEPS_NANOS);
+    }
+    ledBefore = primaries;
     if (now < dueNanos) {
       return;
     }
@@ -52,6 +64,7 @@ final class Invitations {
       return;
     }
     Receiver asked = ahead[Math.floorMod(turn++, ahead.length)];
+    fewPrimaries = asked.told().primaries() / FEW_DIVISOR;
     int all = primaries + peers.stream().mapToInt(peer -> peer.told().primaries()).sum();
     int mean = all / (peers.size() + 1);
     int wanted = Math.min(asked.told().primaries() - mean, mean - primaries);

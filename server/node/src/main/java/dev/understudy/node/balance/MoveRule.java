@@ -34,6 +34,9 @@ record MoveRule(Giver giver, Load to) {
   /** A stuck giver tries a peer whose queue is this small a part of its own. */
   private static final int SHORTER_DIVISOR = 4;
 
+  /** The same if that peer is never idle. It may only be waiting for a core. */
+  private static final int FAR_SHORTER_DIVISOR = 10;
+
   private static final double SMALL_COST = 0.1;
 
   /**
@@ -81,9 +84,9 @@ record MoveRule(Giver giver, Load to) {
 
   /** On a fleet of noisy machines, no peer may ever look well. */
   private boolean isWorthATry(long workMicros) {
+    int divisor = load(to) < NEVER_IDLE_LOAD ? SHORTER_DIVISOR : FAR_SHORTER_DIVISOR;
     return giver.isStuck
-        && to.queueMicros() < giver.load.queueMicros() / SHORTER_DIVISOR
-        && load(to) < NEVER_IDLE_LOAD
+        && to.queueMicros() < giver.load.queueMicros() / divisor
         && cost(workMicros) <= SMALL_COST;
   }
 

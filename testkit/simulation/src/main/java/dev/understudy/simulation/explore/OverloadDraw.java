@@ -66,7 +66,9 @@ final class OverloadDraw {
     Scenario drawn =
         StreamDraw.addTo(Scenario.parse(faulty ? toml + fault(dice, millis) : toml), seed);
 
-    if (drawn.bursts().get(0).users() == drawn.workload().users() && dice.oneIn(4)) {
+    boolean hasLaterCalls =
+        drawn.bursts().get(0).users() == drawn.workload().users() && dice.oneIn(4);
+    if (hasLaterCalls) {
       drawn =
           ScenarioDraw.withAllFeatures(drawn)
               .with(
@@ -79,8 +81,9 @@ final class OverloadDraw {
       return drawn;
     }
     // No member is ever given up, but primaries may leave a node that has more than its share.
+    // One node may well finish its timers and messages long before the others.
     drawn = drawn.withLimit("under_replicated_s", 0);
-    return isEven(drawn) ? drawn.withLimit("reconfigurations", 0) : drawn;
+    return isEven(drawn) && !hasLaterCalls ? drawn.withLimit("reconfigurations", 0) : drawn;
   }
 
   private static boolean isEven(Scenario drawn) {
