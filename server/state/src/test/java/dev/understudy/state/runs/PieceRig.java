@@ -2,7 +2,6 @@ package dev.understudy.state.runs;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
-import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.Rows;
@@ -92,7 +91,7 @@ final class PieceRig implements Host.Events {
   /** Writes every user, in no order, and leaves time for the merges. */
   void fill(LongFunction<byte[]> values) {
     IntStream.range(0, USERS).forEach(step -> write(step * 7 % USERS, values));
-    world.runFor(ofSeconds(120));
+    world.runFor(ofMinutes(2));
   }
 
   /** A checksum of all rows, as an export gives them. */

@@ -19,6 +19,7 @@ import dev.understudy.state.runs.block.GroupKeys;
 import dev.understudy.state.runs.block.KeyRange;
 import dev.understudy.state.runs.file.Piece;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -60,7 +61,7 @@ class PiecesTest {
     assertFalse(rig.isOnDisk(row));
     long written = rig.writtenBytes();
     assertTrue(written - before < 2.2 * rig.engine.pieceBytes(), written - before + " bytes");
-    rig.world.runFor(ofHours(72));
+    rig.world.runFor(Duration.ofDays(3));
     assertEquals(written, rig.writtenBytes());
   }
 

@@ -16,6 +16,7 @@ import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.runs.file.Piece;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -164,7 +165,7 @@ class ShippingTest {
         .drive()
         .flipBit(to.state.shard.runs().lowest().pieces.get(1).run().file.name, 1_000_000);
 
-    to.world.await(() -> to.state.stop() != null, ofHours(48));
+    to.world.await(() -> to.state.stop() != null, Duration.ofDays(2));
     to.world.await(() -> to.state.stop() == null, ofMinutes(1));
 
     assertEquals(from.checksum(), to.checksum());

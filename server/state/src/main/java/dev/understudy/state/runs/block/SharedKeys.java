@@ -10,7 +10,7 @@ public final class SharedKeys {
   public static final byte[] NO_PREFIX = {};
 
   private static final int PREFIX_BYTES = 3;
-  private static final int PARTITIONS = (1 << Byte.SIZE * PREFIX_BYTES) - 1;
+  private static final int PARTITIONS = (1 << (Byte.SIZE * PREFIX_BYTES)) - 1;
 
   private SharedKeys() {}
 

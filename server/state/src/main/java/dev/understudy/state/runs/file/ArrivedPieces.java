@@ -53,6 +53,7 @@ public final class ArrivedPieces {
   }
 
   /** The names of those that a copy could take, each after its length. */
+  @SuppressWarnings("ByteBufferBackingArray") // A name wraps a whole array.
   public byte[] names() {
     Encoder out = new Encoder(0);
     byName.forEach(

@@ -5,9 +5,9 @@ import dev.understudy.protocol.wire.Checksums;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import java.io.IOException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,10 +30,14 @@ public final class Parity {
   private static final int FORMAT = 1;
   private static final int HEAD_BYTES = 1 + Integer.BYTES;
 
-  private static final VarHandle WORD =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+  // A sector is summed as words in arrays of their own. A view of each word of the bytes is 30
+  // times as slow until it is fully compiled, which a busy node's compiler may never get to.
+  private final byte[] sector = new byte[SECTOR_BYTES];
+  private final LongBuffer sectorAsWords =
+      ByteBuffer.wrap(sector).order(ByteOrder.nativeOrder()).asLongBuffer();
+  private final long[] words = new long[SECTOR_BYTES / Long.BYTES];
+  private final long[] sum = new long[words.length];
 
-  private final byte[] sum = new byte[SECTOR_BYTES];
   private final CRC32C checksum = new CRC32C();
   private int stripeBytes;
 
@@ -50,10 +54,13 @@ public final class Parity {
     for (int at = 0; at < length; ) {
       int inSector = stripeBytes % SECTOR_BYTES;
       int count = Math.min(length - at, SECTOR_BYTES - inSector);
-      xor(bytes, at, sum, inSector, count);
+      System.arraycopy(bytes, at, sector, inSector, count);
       checksum.update(bytes, at, count);
       at += count;
       stripeBytes += count;
+      if (stripeBytes % SECTOR_BYTES == 0) {
+        addSector();
+      }
       if (stripeBytes == STRIPE_BYTES) {
         endStripe(out);
       }
@@ -64,16 +71,28 @@ public final class Parity {
   /** Returns the rest of the parity. */
   byte[] end() {
     Encoder out = new Encoder(0);
+    if (stripeBytes % SECTOR_BYTES > 0) {
+      Arrays.fill(sector, stripeBytes % SECTOR_BYTES, SECTOR_BYTES, (byte) 0);
+      addSector();
+    }
     if (stripeBytes > 0) {
       endStripe(out);
     }
     return out.toBytes();
   }
 
+  private void addSector() {
+    sectorAsWords.get(0, words);
+    for (int i = 0; i < words.length; i++) {
+      sum[i] ^= words[i];
+    }
+  }
+
   private void endStripe(Encoder out) {
+    sectorAsWords.put(0, sum);
     out.putByte(FORMAT).putInt((int) checksum.getValue());
-    out.putRaw(sum, 0, Math.min(stripeBytes, SECTOR_BYTES));
-    Arrays.fill(sum, (byte) 0);
+    out.putRaw(sector, 0, Math.min(stripeBytes, SECTOR_BYTES));
+    Arrays.fill(sum, 0);
     checksum.reset();
     stripeBytes = 0;
   }
@@ -140,13 +159,7 @@ public final class Parity {
   }
 
   private static void xor(byte[] from, int fromAt, byte[] into, int intoAt, int count) {
-    int i = 0;
-    // The compiler would go byte by byte, since the two arrays may be the same.
-    for (; i <= count - Long.BYTES; i += Long.BYTES) {
-      long sum = (long) WORD.get(into, intoAt + i) ^ (long) WORD.get(from, fromAt + i);
-      WORD.set(into, intoAt + i, sum);
-    }
-    for (; i < count; i++) {
+    for (int i = 0; i < count; i++) {
       into[intoAt + i] ^= from[fromAt + i];
     }
   }

@@ -65,6 +65,7 @@ public record StoreManifest(
     return shards;
   }
 
+  @SuppressWarnings("ByteBufferBackingArray") // A name wraps a whole array.
   public byte[] encode() {
     Encoder out = new Encoder(64 + 96 * states.size()).putInt(0);
     out.putVar(hasPieces ? WITH_PIECES : VERSION);
