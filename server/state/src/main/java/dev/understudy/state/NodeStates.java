@@ -609,6 +609,11 @@ public final class NodeStates implements NodeState {
     }
 
     @Override
+    public void onImported(long bytes) {
+      space.onImported(bytes);
+    }
+
+    @Override
     public byte @Nullable [] wantedPart(int partition) {
       PartitionRepair repair = partition(partition).partitionRepair();
       return repair == null ? null : repair.wantedPart();

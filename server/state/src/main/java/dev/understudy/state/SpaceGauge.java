@@ -49,6 +49,10 @@ public final class SpaceGauge {
   private Room room = Room.ENOUGH;
   private @Nullable Space space;
   private long reserveBytes;
+
+  /** Since the last reading. Small copies come and go many times between two. */
+  private long importedBytes;
+
   private volatile boolean isShort;
   private int loops = 1;
   private long readAtNanos;
@@ -76,6 +80,7 @@ public final class SpaceGauge {
     boolean keptTooMuch = log.keepsTooMuch();
     Space now = env.disk().space();
     space = now;
+    importedBytes = 0;
     Room before = room;
     if (now == null) {
       readAtNanos = nowNanos + SECOND_NANOS / 10;
@@ -126,11 +131,16 @@ public final class SpaceGauge {
   }
 
   public boolean hasRoomToLearn(long bytes) {
-    return space == null || DiskUse.allowsLearning(space.freeBytes() - bytes, reserveBytes);
+    return space == null
+        || DiskUse.allowsLearning(space.freeBytes() - importedBytes - bytes, reserveBytes);
   }
 
   boolean hasRoomToShrink(long copyBytes) {
     return space == null || DiskUse.allowsSmallerCopy(space.freeBytes(), copyBytes);
+  }
+
+  void onImported(long bytes) {
+    importedBytes += bytes;
   }
 
   void onErased() {

@@ -14,6 +14,20 @@ class SpaceGaugeTest {
   private static final long REPLICA_BYTES = 100_000_000;
 
   @Test
+  void copiesThatHaveArrivedSinceTheLastReadingTakeRoom() {
+    StateRig rig = new StateRig(new World(1), StateRig.Kind.DISK);
+    NodeStates node = (NodeStates) rig.states;
+    SpaceGauge gauge = new SpaceGauge(node.env, node.log, node.engine, List::of);
+    rig.machine.drive().resize(10 * REPLICA_BYTES);
+    gauge.onTick(node.env.nanos(), 1, Levels.SECOND);
+    int copies = 0;
+    for (; copies < 20 && gauge.hasRoomToLearn(REPLICA_BYTES); copies++) {
+      gauge.onImported(REPLICA_BYTES);
+    }
+    assertEquals(8, copies);
+  }
+
+  @Test
   void aNodeThatHasJustErasedReplicasReportsWhatItsNewOnesTake() {
     StateRig rig = new StateRig(new World(1), StateRig.Kind.DISK);
     NodeStates node = (NodeStates) rig.states;

@@ -36,9 +36,9 @@ class OpenSeedsTest {
   @Test
   @ExpectedToFail(
       value = "copies that start together take the whole reserve",
-      with = "no primary has committed")
+      with = "no primary has committed|a voucher or an ended boot has been kept")
   void copiesLeaveTheLogsOfNearlyFullNodesRoom() {
-    // One timing in twelve shows it, so the search goes on until one does.
+    // Few timings show it, so the search goes on until one does.
     assertNeverShows("P4", 10_600_011_292L, 100);
   }
 

@@ -25,6 +25,9 @@ public interface Snapshots {
     return hasRoomFor(allBytes);
   }
 
+  /** A copy of that size has arrived, and no longer counts among the imports. */
+  default void onImported(long bytes) {}
+
   /** The size that blocks should have, where the state allows. */
   int BLOCK_BYTES = 512 << 10;
 

@@ -193,6 +193,7 @@ final class Transfer {
           "the resumed copy of partition %d is complete: %d bytes, of which this boot fetched %d"
               .formatted(partition, importedBytes, transferredBytes));
     }
+    copies.snapshots.onImported(importedBytes);
     copies.onFinished(this);
     done.run();
   }
