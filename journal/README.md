@@ -133,6 +133,7 @@ One file for each design decision: the problem, the options tried with their num
 - [Thousands of busy partitions](many-partitions.md)
 - [Streams of partitions](streams.md)
 - [Regrouping streams](regrouping.md)
+- [Resting partitions, and the other costs that followed their number](resting-partitions.md)
 - [Following streams, and backups of 100,000 partitions](following-streams.md)
 - [Backups in object storage](object-storage.md)
 - [The memory store is behind the first release](memory-store-behind.md)

@@ -1,6 +1,6 @@
 # Streams of partitions
 
-This is a design, of which [a first part](#where-it-stands) is built, behind the setting `streams`. Figures are measured unless they say "about" or "estimated".
+This is the design. [Where it stands](#where-it-stands) says what was built, behind the setting `streams`. Figures are measured unless they say "about" or "estimated".
 
 ## The problem
 
@@ -28,6 +28,8 @@ There were two causes:
 
 I had expected only the second. **With streams a wait of about 5 s remains,** 15 to 25 s after the node's return, when a node falls silent and is given up. It came in both runs, and is not traced.
 In a profile of the second, the nodes' own threads had about half of their cores, and the returned node was flushing. So it may be the machine's other work, or the flush of tens of thousands of memtables. Run it on a quiet machine first.
+
+**It was the machine.** On a quiet one, nine nodes with 300,000 partitions in 144 streams had no such wait. In `all-partitions.toml` the kill cost 206 to 272 ms and the zone 530 to 634, where the same build without streams collapsed for 31 and 36 s.
 
 ## The design in short
 
@@ -261,20 +263,10 @@ TMPDIR=/dev/shm taskset -c 0-9 checks/bench/many-users peak --set workload.warmu
 `LedStream` leads a stream, and `PartitionInStream` numbers one partition's entries. `StreamsTest` has a failover, blackouts and copies.
 The checkers of logs and configurations know a stream by its first partition (`check.Streams`), and those of entries and rows go on by partition. They also judge `recover`, and the new rule *one owner*.
 
-```sh
-bin/understudy sim --explore --seeds 1..500 --set streams=8 --set store=disk
-```
+Two seeds in three above 10,000 draw streams. They found that [a restarted stream gave no copy](bugs/a-restarted-stream-gave-no-copy.md).
+The planted bug that let a partition run before earlier terms were applied needed a write that meets a takeover while the last commit is still unknown to the backups. A blackout does not show it, since clients come back only after the replay.
 
-With two streams, 512 of 513 seeds passed. Seed 293 expects full disks to be relieved in time, and passes with 24 streams. With eight, the 83 seeds from 10,001 on that were run passed, several with `recover`.
-
-What is left, most urgent first:
-
-1. **A service with timers, messages, events or versions of a heap state** brings every partition into use at each term (`Replicas.hasWorkForEveryPartition`), and visits all whenever the state becomes ready. `PostOffice`, `Watchers` and `ConsumerGroups` must ask for a partition when they need it, and `DueWork` needs a paced first visit.
-2. A partition that has been used stays on the heap until the term ends, and a shortage of room for ids brings all into use. Nothing prefetches a stream's partitions on the loop.
-3. `FIT_LAG_ENTRIES` and `MAX_UNACKED_ENTRIES` still count entries, which are now whole turns.
-4. `openRecovered` passes over a partition that is behind, until the next term.
-5. Exploration does not draw the setting, and streams have no planted bug. One that let a partition run before earlier terms were applied got past `StreamsTest`.
-6. The emulator prices a stream's work as if it were a partition's, so its waits with streams mean little.
+[Resting partitions](resting-partitions.md) has what keeps the node's and the client's work from following the partitions, the figures with 100,000 and 300,000, and what still stands in the way.
 
 ### The state (C)
 
@@ -289,10 +281,8 @@ It is in `state.streams`, and needs the disk store. `StreamStateTest`, `BehindPa
 What is left, most urgent first:
 
 1. **A partition whose state is gone on the last member** waits for good, and keeps the stream's log from being trimmed and the stream from being copied. In a whole stream, a [regrouping](regrouping.md) divides it out.
-2. While one partition waits for `resume`, the node reports its whole stream as not serving, although only that partition refuses calls.
-3. A torn state whose low position is 0 is dropped when its replica joins a primary, before any copy has come. No test has other members follow a `recover` from a torn state.
-4. A checkpoint flushes every partition that has changed, and takes two lists. Nothing in this part has been timed.
-5. A stored partition still has a `RunState` from the start on, and a row in the list. A whole copy is one file however large, and takes a trip to the bulk worker for each partition. Shards and pieces (G) are to mend those.
+2. A checkpoint flushes every partition that has changed, and takes two lists. Nothing in this part has been timed.
+3. A stored partition still has a `RunState` from the start on, and a row in the list. A whole copy is one file however large, and takes a trip to the bulk worker for each partition. Shards and pieces (G) are to mend those.
 
 ### The managers (A)
 
@@ -309,6 +299,5 @@ The setting `streams` is a count, which is 0 by default and at most the number o
 
 What is left, most urgent first:
 
-1. **The setting is not in `FixedSettings`,** since `Status` does not carry it. A later start with another count gets only the manager's warning that the plan stays. Add the field when streams become the default, with 16 for each loop.
-2. Regrouping (E and F) is built, and has [its own list](regrouping.md#what-is-left).
-3. A client still learns of a failover once for each partition, as the new `Located` is not built. The managers' arrays keep an empty place for each partition, of about 28 bytes.
+1. Regrouping (E and F) is built, and has [its own list](regrouping.md#what-is-left).
+2. The managers' arrays keep an empty place for each partition, of about 28 bytes.

@@ -14,10 +14,9 @@ final class StreamDraw {
 
   static Scenario addTo(Scenario drawn, long seed) {
     Dice dice = new Dice(SeededRandom.mix(seed, 270));
-    if (seed <= ScenarioDraw.LAST_GUARDED_SEED) {
-      return drawn;
-    }
-    return dice.oneIn(3) ? drawn : withStreams(drawn, dice);
+    return seed <= ScenarioDraw.LAST_GUARDED_SEED || dice.oneIn(3)
+        ? drawn.with("settings.streams", 0)
+        : withStreams(drawn, dice);
   }
 
   /**
