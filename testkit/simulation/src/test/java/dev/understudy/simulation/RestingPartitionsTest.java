@@ -103,6 +103,18 @@ class RestingPartitionsTest {
   }
 
   @Test
+  void messagesFollowAStreamToItsNextPrimary() {
+    try (HeapRig rig = HeapRig.inStreams(Services.bind(Post.InAStore.class), PARTITIONS)) {
+      rig.nodes.get(0).kill();
+
+      forEachKey(rig, key -> rig.send("send", key, KEYS, key));
+      rig.run(1);
+
+      KEYS.forEach(key -> assertEquals(KEYS.size(), ((List<?>) rig.call("taken", key)).size()));
+    }
+  }
+
+  @Test
   void aRetryIsKnownAfterARest() {
     try (HeapRig rig = HeapRig.inStreams(Services.bind(Bell.InAStore.class), PARTITIONS)) {
       var id = rig.newId();

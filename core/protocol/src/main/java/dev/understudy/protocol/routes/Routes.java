@@ -18,6 +18,10 @@ public final class Routes {
   private static final int CHANGES_PER_RELOAD = 1024;
 
   private final Map<Integer, Address> addresses = new HashMap<>();
+
+  /** So that an answer which has come before costs no visit to its partitions. */
+  private final Map<Integer, Long> versionByStreamStart = new HashMap<>(0);
+
   private Shelf[] shelves = new Shelf[0];
   private int partitions;
   private int generation;
@@ -151,6 +155,11 @@ public final class Routes {
 
   /** The same for a stream. It returns whether the route is newer for any of its partitions. */
   public boolean learn(CallMessage.StreamLocated answer) {
+    long version = answer.route().version();
+    if (versionByStreamStart.getOrDefault(answer.partitions().first(), 0L) >= version) {
+      return false;
+    }
+    versionByStreamStart.put(answer.partitions().first(), version);
     boolean newer = false;
     for (PartitionRanges.Run run : answer.partitions().runs()) {
       int end = Math.min(partitions, run.first() + run.count());

@@ -38,6 +38,9 @@ final class OutStream {
   /** What those take. */
   long backlogBytes;
 
+  /** The partition whose search it has last joined. */
+  int sought;
+
   /** Where the last batch went. */
   int node = NodeIds.NONE;
 

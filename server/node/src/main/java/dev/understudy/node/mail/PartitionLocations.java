@@ -1,5 +1,7 @@
 package dev.understudy.node.mail;
 
+import java.util.TreeMap;
+import java.util.Map;
 import dev.understudy.env.Address;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.protocol.CallMessage;
@@ -30,6 +32,10 @@ final class PartitionLocations implements Directory.Listener {
   private final Consumer<PartitionRanges> onNews;
   private final Routes routes = new Routes();
   private final RecentNodes heardOf = new RecentNodes();
+
+  /** By their first, the runs of partitions that were last said to be in one stream. */
+  private final TreeMap<Integer, Integer> endsOfRuns = new TreeMap<>();
+
   private final int degree;
   private List<Address> managers = List.of();
   private @Nullable Directory directory;
@@ -87,6 +93,12 @@ final class PartitionLocations implements Directory.Listener {
     return ring;
   }
 
+  /** The partition by which to look for that one's primary. The answer corrects a wrong guess. */
+  int firstBeside(int partition) {
+    Map.Entry<Integer, Integer> run = endsOfRuns.floorEntry(partition);
+    return run != null && partition < run.getValue() ? run.getKey() : partition;
+  }
+
   int primaryOf(int partition) {
     return routes.primary(partition);
   }
@@ -106,6 +118,11 @@ final class PartitionLocations implements Directory.Listener {
   }
 
   void learn(CallMessage.StreamLocated located) {
+    for (PartitionRanges.Run run : located.partitions().runs()) {
+      int end = run.first() + run.count();
+      endsOfRuns.subMap(run.first(), end).clear();
+      endsOfRuns.put(run.first(), end);
+    }
     if (routes.learn(located)) {
       located.addresses().forEach(each -> heardOf.add(each.node()));
       onNews.accept(located.partitions());

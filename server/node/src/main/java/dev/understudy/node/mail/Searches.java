@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Looks for the primaries of partitions that have not answered. It asks their members, who hear of
- * a successor first, so that a failure sends no herd to the managers.
+ * a successor first, so that a failure sends no herd to the managers. The partitions of a stream share a search.
  */
 final class Searches {
   private static final long QUICK_GAP_NANOS = 30_000_000;
@@ -46,7 +46,7 @@ final class Searches {
   /** Null while the partition's primary is in doubt. */
   MessageRouter.@Nullable Way wayTo(int partition) {
     int node = partitionLocations.primaryOf(partition);
-    if (node == NodeIds.NONE || byPartition.containsKey(partition)) {
+    if (node == NodeIds.NONE || isSought(partition)) {
       return null;
     }
     Detour detour = detours.get(node);
@@ -55,19 +55,25 @@ final class Searches {
         node, detour != null && isFresh ? detour.choice : MessageRouter.SHORTEST);
   }
 
+  private boolean isSought(int partition) {
+    return !byPartition.isEmpty()
+        && byPartition.containsKey(partitionLocations.firstBeside(partition));
+  }
+
   /** Tells the stream once its target has a primary that answers. */
   void add(OutStream stream) {
-    Search search = byPartition.get(stream.target);
+    stream.sought = partitionLocations.firstBeside(stream.target);
+    Search search = byPartition.get(stream.sought);
     if (search == null) {
-      search = new Search(stream.target);
-      byPartition.put(stream.target, search);
+      search = new Search(stream.sought);
+      byPartition.put(stream.sought, search);
       search.askAround();
     }
     search.streams.add(stream);
   }
 
   void remove(OutStream stream) {
-    Search search = byPartition.get(stream.target);
+    Search search = byPartition.get(stream.sought);
     if (search != null && search.streams.remove(stream) && search.streams.isEmpty()) {
       search.end();
     }
