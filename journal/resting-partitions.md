@@ -53,7 +53,7 @@ The aim was 0.8 of the rate at 225 partitions with 100,000. This is `checks/benc
 | 7,200 | 48 | 24,405 | 38,527 |
 | 100,000 | 48 | 1,802 | Not ended in 75 s |
 
-MESSAGES
+The last row had a cause of its own, which a profile showed. When receipts came late, each of thousands of targets began a search, each answer named the stream, and taking it walked all of the stream's partitions. That was 63% of a loop. Now a stream's partitions share one search, and an answer that has come before is passed over.
 
 **What stands in the way is the outbox's format.** Parcels, backlogs and marks are rows for each *pair of partitions*. Among 225, a post to a group makes 225 parcels, and a batch takes those of many posts.
 Among thousands, each message has its own parcel, backlog row, batch, receipt and mark, and the sender's one partition writes and deletes two rows for it. The marks also stay for good, and `outbox_backlog` no longer bounds anything, so only a short disk stops a flood.
@@ -83,4 +83,12 @@ A feed still watches each partition, which then cannot rest, and takes 3 KB on t
 
 ## A failover with 300,000 partitions
 
-FAILOVER
+This is `all-partitions.toml` with 144 streams on nine nodes of two cores. The aims are 0.2 s for the kill and 0.5 s for the zone.
+
+| Build | The kill | Its return | The zone | Its return |
+|---|---|---|---|---|
+| Before this work, several runs | 206 to 272 ms | | 530 to 634 ms | |
+| dd7d56a4 | 451 ms | 419 ms | 557 ms | 217 ms |
+
+In that kill the first decision came after 112 ms, and no node applied one before 293. The cause was not found, and three nodes with 100,000 partitions did not show it. Three things were changed on suspicion: the managers rehearse with streams, `StreamLocated` has a written codec, and a new primary looks at no partition unless the service has work of its own.
+Of the zone's wait, 256 ms pass before the silence counts.

@@ -1,7 +1,5 @@
 package dev.understudy.node.mail;
 
-import java.util.TreeMap;
-import java.util.Map;
 import dev.understudy.env.Address;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.protocol.CallMessage;
@@ -14,6 +12,8 @@ import dev.understudy.protocol.routes.RoutePage;
 import dev.understudy.protocol.routes.Routes;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Looks for the primaries of partitions that have not answered. It asks their members, who hear of
- * a successor first, so that a failure sends no herd to the managers. The partitions of a stream share a search.
+ * a successor first, so that a failure sends no herd to the managers. The partitions of a stream
+ * share a search.
  */
 final class Searches {
   private static final long QUICK_GAP_NANOS = 30_000_000;
