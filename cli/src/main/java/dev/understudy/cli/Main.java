@@ -108,7 +108,7 @@ public final class Main {
     }
     commands.forEach(line::addSubcommand);
     line.registerConverter(Path.class, LocalPath::parse)
-        .registerConverter(Storage.class, Storage::at)
+        .registerConverter(Storage.class, Main::storageAt)
         .setExpandAtFiles(false)
         // Or "-hello" would ask for help.
         .setPosixClusteredShortOptionsAllowed(false)
@@ -158,6 +158,14 @@ public final class Main {
     System.err.println("understudy: " + error);
     if (Arrays.stream(arguments).takeWhile(word -> !word.equals("--")).anyMatch("--json"::equals)) {
       System.out.println(Json.line(new Refusal(false, error)));
+    }
+  }
+
+  private static Storage storageAt(String place) {
+    try {
+      return Storage.at(place);
+    } catch (IllegalArgumentException unusable) {
+      throw new CommandLine.TypeConversionException(unusable.getMessage());
     }
   }
 

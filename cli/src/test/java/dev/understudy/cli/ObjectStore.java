@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpServer;
 import dev.understudy.cli.cluster.FreePorts;
 import dev.understudy.process.support.Waiting;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -142,7 +143,7 @@ final class ObjectStore implements AutoCloseable {
     /** The fates go by the method and the path. */
     Relay(BiFunction<String, String, Fate> fates) throws IOException {
       this.fates = fates;
-      listener = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+      listener = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
       listener.setExecutor(threads);
       listener.createContext("/", this::relay);
       listener.start();
