@@ -54,13 +54,16 @@ The machines are virtual, their network runs through tunnels that use their core
 1. **The longest waits need no fault.** At a quarter of the rate, writes waited 4.7, 7.6 and 6.0 s, where a killed rack cost 0.8 s and a zone 2.2. Each time one node had lost two thirds of its time to its host, and still led.
    In the two cases that were traced it was the same node. It had been relieved, was given 3 and 8 streams back while it was as slow as before, and kept them for 5 and 11 s while its calls took 1 to 3 s.
    Both times it lost them only by being judged silent. The zone's failover likewise gave 29 streams to a node that was losing a third of its time, and relieved it after 5 s. *So move the slow ones' work, at once and for good.*
+   We first took that node's own queues for the cause, but in the emulator pauses alone cost 0.7 s (`scenarios/waits/starved-machines.toml`). In the worst seconds its workers were idle.
+   What starved was its tunnel, whose threads together waited for a core for 10 s in each second, while TCP sent 100 segments a second again. Slow and lossy links alone give 4.2 s there (`starved-links.toml`, seed 1).
 2. **The typical write mostly waits for a core.** A third of the cores are idle, yet a loop is runnable and not running for a fifth of its time, and hosts take a seventh of everything. The bare path's p99 is 170 ms there, and in seconds without such a node the product's is about 250.
 3. **Most of the cost is for each turn, and not for each write.** From a quarter of the rate to the peak, a node's writes grow 2.7 times, its loop's time 1.3 times and its machine's TCP segments, the tunnel's included, 1.2 times. Sending takes a quarter of the cores at any rate.
 4. **At the peak the one loop is full,** running or waiting for a core for 88% of its time and losing most of the rest to the host, while a quarter of the cores idle. Its profile is flat.
    It spends 33 µs for each write that the node leads, and the workers 32. A quarter of the workers' time goes to warming memory, as 18,750 partitions fit in no cache.
 5. **The loads' clients are full at the peak too,** at 45,000 to 60,000 calls/s each, so the peak may be theirs in part. The longest waits there are of loads on slow hosts.
 6. **The fleet never rests.** It made ten reconfigurations a second with no fault, and copied about one stream a second from slow nodes to others.
-7. **One key takes about 20,000 calls/s,** through a client and a node that do other work too. The loads without the hottest keys waited 1.3 s beside it.
+7. **A key with 93,000 calls/s falls behind without end,** while its node's loop and workers are 59 and 34% busy. That fits [the pace of a flooding key](hot-keys.md#pacing-the-key), which is fixed whatever room the node has.
+   The median load waited 1.3 s beside it.
 
 ## The first try
 
@@ -68,3 +71,8 @@ f0b6ed9af itself collapsed at the full rate, to 790,000 writes/s and waits of 88
 We first took the 2,900 reconfigurations of that minute for the cause. What showed the real one was nodes that led nothing, with a full loop and idle workers.
 
 The two runs took 187 core-hours.
+
+## After shared runs and the one rule for primaries
+
+The question: do the store's shards, the cached rows and the rule for who leads what hold on separate, noisy machines, with 18,750 replicas on each? The first try's bug showed only there.
+Half the fleet answers that: 24 nodes with the same data, rate and 24 clients for each.
