@@ -76,3 +76,35 @@ The two runs took 187 core-hours.
 
 The question: do the store's shards, the cached rows and the rule for who leads what hold on separate, noisy machines, with 18,750 replicas on each? The first try's bug showed only there.
 Half the fleet answers that: 24 nodes with the same data, rate and 24 clients for each.
+
+8a4942a51 ran first, and then the build of the table above on the same machines, which skipped the faults. Each ran once, and all 626 million requests passed the check. They took 50 core-hours.
+A cell is the p50 / p99 in ms, the bare path's p99 in brackets, and the longest write wait. The rates are those for each node.
+
+| | f0b6ed9af and the fix | 8a4942a51 |
+|---|---|---|
+| The preload, where the limit is about 40 s | 235 s | 166 s |
+| A quarter of the rate | 33 / 205 (58), 0.6 s | 30 / 377 (200), **2.0 s** |
+| A rack killed; its return | | 0.5 s; 1.1 s |
+| A zone and the leader cut off; their return | | 0.6 s; 0.9 s |
+| Half the rate | 45 / 918 (106), 3.8 s | 30 / 156 (76), 0.8 s |
+| The full rate, which is 750,000 writes/s | 717,000: 106 / 9,437 (105), 26 s | 743,000: 94 / 1,638 (98), 5.8 s |
+| Its shares, %: computing, sending, disk, the host, idle | 43, 22, 3, 9, 21 | 44, 23, 3, 10, 17 |
+| The loop; the workers, µs for a write that the node leads | 24; 26 | 22; 29 |
+| Reconfigurations a second at a quarter of the rate | 0 | 19 |
+
+- **The tail is much shorter from half the rate on, and a write costs as much as before.** So the gain is probably the rule for primaries. The changes were not run apart.
+- **The new build's worse figure** came while the hosts were far busier, as the bare path shows. Its longest wait was at a healthy primary, and ended as another node was set aside, 6 s after it began. We take that for its backup.
+- **The old build took 30,000 writes/s a node here, and 20,500 on the whole fleet.** The machines were others, but each client also had half the calls and half the links. So the fleet's peak was probably its clients' more than its nodes'.
+  Its next run should tell, with `clients = 48`. This slice does not show that 48 nodes carry the full rate.
+- Restarted nodes took 8 and 10 s to register, and 28 and 44 s to take half a share of the writes.
+
+## What stands in the way
+
+The limit is eight to twelve times the rates reached, and no one change closes that.
+
+| Share of the nodes' cores at the full rate | What it is |
+|---|---|
+| 40% | Understudy's own code, at about 50 µs a write. No method has over 5% of the loop. Of the workers, finding blocks in their cache has 10% and warming memory 14%. |
+| 23% | Sending, which is mostly the tunnel, and the same at a quarter of the rate. [Pacing](pacing.md) has tried longer gaps and fewer peers. |
+| 17% | Idle, since one loop cannot use it. That loop ran or waited for a core for 92% of its time. Two loops would double the connections, and were not tried. |
+| 10% | The hosts. They took up to 70% of single machines, and those made the longest waits. At the full rate their peers have no room to take their primaries. |
