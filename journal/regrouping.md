@@ -52,7 +52,11 @@ The emulator's figures are from its built-in prices. The real processes shared f
 |---|---|---|
 | `scenarios/scale/growth.toml`: 60,000 partitions, 4,000 calls/s, 3 nodes become 9 and 24 | 23 ms | The fullest node holds 1.07 and leads 1.06 times the mean, about 25 s after the last joined |
 | `scenarios/scale/gathering.toml`: 15,000 partitions, 2,000 calls/s, a kill and a power loss meanwhile | 328 ms | No copy, and 50 streams after 55 s. With `regroup=0` the same faults cost 726 ms, and repairs stood still for 15 s. |
-| `checks/audit/regroup --from` release 0.6: 3 nodes, 7,200 partitions, 1,000 calls/s | 275 ms while rolling, 226 ms while gathering | No copy, and 51 streams after 26 s |
+| `checks/audit/regroup --from` release 0.6: 3 nodes, 7,200 partitions, 1,000 calls/s | 275 ms while rolling, 226 ms while gathering | 51 streams after 26 s |
+| That with `--faults`: two nodes are killed in turn | 331 ms while rolling, 379 ms while gathering | 54 streams after 51 s |
+| `checks/audit/regroup --grow 9 --partitions 60000 --rate 500` | **1,805 ms** while evening out, 169 ms while the nodes started | 144 streams, and 1.06 times the mean after 57 s |
+
+The last misses the aim of 500 ms. Twelve JVMs shared the four cores there, on a machine whose load was 85, and the wait was not traced. On real processes nothing counted the copies of a gathering, since the release's `load` is refused the status at level 3.
 
 ## What failed
 
