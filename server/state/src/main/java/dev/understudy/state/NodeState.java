@@ -27,6 +27,11 @@ public interface NodeState {
   /** A partition's state. It opens lazily, and is busy until it has. */
   PartitionState partition(int partition);
 
+  /** What a replica of that partition or stream needs of it, which is all that a log keeper has. */
+  default ReplicatedState replicated(int number) {
+    return partition(number);
+  }
+
   default boolean takesStreams() {
     return false;
   }

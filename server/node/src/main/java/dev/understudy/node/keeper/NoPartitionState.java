@@ -4,7 +4,7 @@ import dev.understudy.env.Address;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.Donors;
-import dev.understudy.state.PartitionState;
+import dev.understudy.state.ReplicatedState;
 import dev.understudy.state.Stop;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.machine.Position;
@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A state that never exists, and for which no copy ever comes. */
-enum NoPartitionState implements PartitionState {
+enum NoPartitionState implements ReplicatedState {
   INSTANCE;
 
   private static IllegalStateException absent() {
@@ -45,22 +45,7 @@ enum NoPartitionState implements PartitionState {
   }
 
   @Override
-  public long queueNanos() {
-    return 0;
-  }
-
-  @Override
-  public long ownQueueNanos() {
-    return 0;
-  }
-
-  @Override
-  public long laterCallNanos() {
-    return 0;
-  }
-
-  @Override
-  public void apply(Entry entry, @Nullable Answer answer) {
+  public void apply(Entry entry) {
     throw absent();
   }
 
@@ -70,30 +55,7 @@ enum NoPartitionState implements PartitionState {
   }
 
   @Override
-  public boolean canRunAfter(long index) {
-    return false;
-  }
-
-  @Override
-  public void run(Entry draft, Completed then) {
-    throw absent();
-  }
-
-  @Override
-  public void endTerm() {}
-
-  @Override
-  public void read(byte[] command, Answer answer) {
-    throw absent();
-  }
-
-  @Override
   public @Nullable Stop stop() {
-    return null;
-  }
-
-  @Override
-  public @Nullable Entry convert(Entry draft) {
     return null;
   }
 

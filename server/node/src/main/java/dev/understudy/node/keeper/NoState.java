@@ -8,6 +8,7 @@ import dev.understudy.protocol.report.DiskUse;
 import dev.understudy.state.Holdbacks;
 import dev.understudy.state.NodeState;
 import dev.understudy.state.PartitionState;
+import dev.understudy.state.ReplicatedState;
 import dev.understudy.state.SpaceGauge;
 import dev.understudy.state.ids.Modes;
 import dev.understudy.state.mail.BlockedKeys;
@@ -45,6 +46,11 @@ final class NoState implements NodeState {
 
   @Override
   public PartitionState partition(int partition) {
+    throw new UnsupportedOperationException("no call runs here");
+  }
+
+  @Override
+  public ReplicatedState replicated(int number) {
     return NoPartitionState.INSTANCE;
   }
 

@@ -354,11 +354,11 @@ public final class ManagerSession implements Managers {
     if (!log.holds(partition)) {
       return new ReportMessage.Holding(partition, false, 0, 0, null, null, 0, remnant);
     }
-    Position end = state.partition(partition).recoverableEnd();
+    Position end = state.replicated(partition).recoverableEnd();
     byte[] note = log.partition(partition).note();
     long settled =
         Math.max(
-            log.partition(partition).committedIndex(), state.partition(partition).reachedIndex());
+            log.partition(partition).committedIndex(), state.replicated(partition).reachedIndex());
     return new ReportMessage.Holding(
         partition,
         end != null,

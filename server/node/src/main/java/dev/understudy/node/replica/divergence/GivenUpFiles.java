@@ -165,7 +165,7 @@ final class GivenUpFiles {
     }
 
     private void addState(Part part) {
-      ReplicatedState state = parts.state().partition(part.partition);
+      ReplicatedState state = parts.state().replicated(part.partition);
       if (state.recoverableEnd() == null) {
         end(part);
         return;
@@ -218,7 +218,7 @@ final class GivenUpFiles {
 
     /** The store itself keeps the files of a damaged state when that is erased. */
     private void onUnreadable(Part part) {
-      ReplicatedState state = parts.state().partition(part.partition);
+      ReplicatedState state = parts.state().replicated(part.partition);
       Stop stop = state.stop();
       if (state.recoverableEnd() == null || (stop != null && stop.lasts() && !Stop.isWhole(stop))) {
         end(part);

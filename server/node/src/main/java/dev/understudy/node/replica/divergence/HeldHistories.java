@@ -3,7 +3,7 @@ package dev.understudy.node.replica.divergence;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.protocol.Config;
-import dev.understudy.state.PartitionState;
+import dev.understudy.state.ReplicatedState;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -36,7 +36,7 @@ public final class HeldHistories {
       return;
     }
     int partition = config.partition();
-    PartitionState state = parts.state().partition(partition);
+    ReplicatedState state = parts.state().replicated(partition);
     Runnable cleared = () -> sinceTerms.merge(partition, config.forcedAt(), Math::max);
     // A log goes on into a recovered history only after the flush has been asked for.
     if (parts.log().partition(partition).summary().lastTerm() >= config.forcedAt()

@@ -144,7 +144,7 @@ public final class ReplicaHost {
 
   /** The state to which the log of that number is applied. */
   public ReplicatedState stateOf(int partition) {
-    return parts.state().partition(partition);
+    return parts.state().replicated(partition);
   }
 
   public void tickLinks(PeerMessage.Health health) {
