@@ -116,6 +116,7 @@ One file for each design decision: the problem, the options tried with their num
 - [Readers of the log](log-readers.md)
 - [Reads from the disk](cold-reads.md)
 - [Nodes with far more data than memory](large-nodes.md)
+- [Pieces, shards, compression and whole files](pieces.md)
 
 ## The cost of a write
 

@@ -1,7 +1,7 @@
 # Nodes with far more data than memory
 
 The target is a node of 16 cores and 30 TB, which holds 30 days of messages: 25 million inboxes of 1.2 MB, and 11.6 MB/s of new rows.
-**Nothing here is built.** It extends the [layout of shards and pieces](streams.md#the-store). A figure is *measured* on real processes, *modelled* by `checks/bench/merges`, or *estimated* by arithmetic.
+It extends the [layout of shards and pieces](streams.md#the-store). A figure is *measured* on real processes, *modelled* by `checks/bench/merges`, or *estimated* by arithmetic.
 Figures of 90807a49 marked *earlier* come from a survey of that release, and were not measured again.
 
 | Aim | Outlook |
@@ -88,6 +88,8 @@ For a receiver whose stored state is at position P:
 Put these rules into `checks/model` before the code. Plant: rule 3 skipped, rule 7 skipped, a difference across a `recover`, and the position stored before the run.
 
 ## 3. Rewriting follows writes
+
+This part and the next [are built](pieces.md), in a simpler form and without stamps on rows. The model has since been replaced by one of the rule as it is.
 
 **The problem.** `MergeRule` rewrites a whole partition once any change in it is stale, which is after 12 hours, or an hour for each 64 GB of the loop's store.
 

@@ -181,6 +181,8 @@ Still for each partition, and to be bounded for each node: the reserve of `Admis
 
 ## The store
 
+This was the design. [Pieces and shards](pieces.md) has what was built, which is simpler, and its figures.
+
 | Option | For | Against |
 |---|---|---|
 | A memtable and runs for each partition, as today | No change. A partition of 2 GB is a good unit to merge and ship. | With 100,000 small ones a run holds a write or two, and each has a root, all request ids, an object and a row in a list that is rewritten whole. |

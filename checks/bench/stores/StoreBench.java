@@ -14,6 +14,7 @@ import dev.understudy.service.Services;
 import dev.understudy.state.PartitionState;
 import dev.understudy.state.StateSettings;
 import dev.understudy.state.runs.RunEngine;
+import dev.understudy.state.runs.RunState;
 import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
@@ -34,25 +35,26 @@ import javax.management.openmbean.CompositeData;
  * Applies the appends of the cost-per-write scenario to one store, with no log and no network, and
  * prints what they cost every five seconds. Arguments: memory or disk, an empty directory, seconds,
  * and appends a second (0 for as many as it takes). System properties: {@code partitions}; {@code
- * users}; {@code round}, the appends in which every partition is checkpointed once, as a log would
+ * users}; {@code shards}, in which the partitions share runs; {@code round}, the appends in which every partition is checkpointed once, as a log would
  * ask; {@code grouped}, which orders each so many appends by partition, as a backup that applied
  * late would; and {@code appends}, which reports after every so many in place of every five seconds.
  */
 public final class StoreBench implements Host.Events {
   private static final int USERS = Integer.getInteger("users", 45_000);
   private static final int PARTITIONS = Integer.getInteger("partitions", 225);
+  private static final int SHARDS = Integer.getInteger("shards", 0);
   private static final long ROUND = Long.getLong("round", Long.MAX_VALUE);
   private static final long STEP = Long.getLong("appends", 0);
   private static final int GROUPED = Integer.getInteger("grouped", 0);
   private static final int IN_FLIGHT = 4096;
-  private static final int LAST_DIGIT = 10;
+  private static final int LAST_DIGIT = 11;
   private static final int TURN = 500;
   private static final int DRAWS = 1 << 23;
 
   private final BoundService service = Services.bind(StoredInbox.class, Map.of("keep", "100"));
   private final byte[] template =
-      service.contract().method("append").encode("u00000", "x".repeat(200));
-  private final char[] draws = zipfDraws();
+      service.contract().method("append").encode("u000000", "x".repeat(200));
+  private final int[] draws = zipfDraws();
   private final LiveState[] states = new LiveState[PARTITIONS];
   private final long[] lastIndexes = new long[PARTITIONS];
   private final AtomicLong answered = new AtomicLong();
@@ -79,22 +81,22 @@ public final class StoreBench implements Host.Events {
     env = RealEnvironment.start(RuntimeOptions.server("bench", unused, directory, Security.LOOPBACK));
   }
 
-  private static char[] zipfDraws() {
+  private static int[] zipfDraws() {
     double[] below = new double[USERS];
     Arrays.setAll(below, rank -> Math.pow(rank + 1, -0.99));
     Arrays.parallelPrefix(below, Double::sum);
     SplittableRandom random = new SplittableRandom(1);
-    char[] draws = new char[DRAWS];
+    int[] draws = new int[DRAWS];
     for (int at = 0; at < DRAWS; at++) {
       int found = Arrays.binarySearch(below, random.nextDouble(below[USERS - 1]));
-      draws[at] = (char) (found < 0 ? ~found : found);
+      draws[at] = found < 0 ? ~found : found;
     }
     for (int start = 0; GROUPED > 0 && start + GROUPED <= DRAWS; start += GROUPED) {
       int from = start;
       int[] order = new int[GROUPED];
       Arrays.setAll(order, at -> draws[from + at] % PARTITIONS * GROUPED + at);
       Arrays.sort(order);
-      char[] drawn = Arrays.copyOfRange(draws, from, from + GROUPED);
+      int[] drawn = Arrays.copyOfRange(draws, from, from + GROUPED);
       for (int at = 0; at < GROUPED; at++) {
         draws[from + at] = drawn[order[at] % GROUPED];
       }
@@ -108,10 +110,19 @@ public final class StoreBench implements Host.Events {
         disk ? new RunEngine(host, new DiskStore(1)) : new MemoryEngine(host);
     engine.open(
         found -> {
-          Arrays.setAll(states, partition -> engine.attach(partition, Position.EMPTY));
+          Arrays.setAll(states, partition -> attach(engine, partition));
           startNanos = env.nanos();
           turn();
         });
+  }
+
+  private LiveState attach(Engine engine, int partition) {
+    if (SHARDS == 0) {
+      return engine.attach(partition, Position.EMPTY);
+    }
+    boolean isFirst = partition % (PARTITIONS / SHARDS) == 0;
+    return ((RunEngine) engine)
+        .attachBeside(partition, isFirst ? null : ((RunState) states[partition - 1]).shard);
   }
 
   private void turn() {
@@ -137,7 +148,7 @@ public final class StoreBench implements Host.Events {
   /** Made afresh, since reading a stored one would add a cache miss that is not the store's. */
   private byte[] commandOf(int user) {
     byte[] command = template.clone();
-    for (int at = LAST_DIGIT, rest = user; at > LAST_DIGIT - 5; at--, rest /= 10) {
+    for (int at = LAST_DIGIT, rest = user; at > LAST_DIGIT - 6; at--, rest /= 10) {
       command[at] = (byte) ('0' + rest % 10);
     }
     return command;

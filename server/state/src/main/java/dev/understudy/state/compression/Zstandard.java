@@ -4,6 +4,7 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.util.Native;
 import dev.understudy.protocol.wire.MalformedException;
 import java.util.ArrayDeque;
 import java.util.function.Supplier;
@@ -21,6 +22,11 @@ public final class Zstandard {
   private static final Idle<ZstdDecompressCtx> DECOMPRESSORS = new Idle<>(ZstdDecompressCtx::new);
 
   private Zstandard() {}
+
+  /** Unpacks the library now. The first use would stall a loop for that, or fail hours later. */
+  public static void load() {
+    Native.load();
+  }
 
   /** The room that {@link #compress} needs. */
   static int mostBytes(int length) {

@@ -130,14 +130,13 @@ class PiecesTest {
   }
 
   @Test
-  void deletionsThatAnErasureLeavesLowestAreDropped() {
+  void aShardKeepsNothingOfAnErasedPartitionOrOfADeletion() {
     RunState first = rig.engine.attachBeside(1, null);
     RunState second = rig.engine.attachBeside(2, first.shard);
     rig.state = first;
     rig.write(1, PieceRig::noise);
     rig.world.runFor(ofMinutes(2));
-    // A merge has bounded the lowest tier, so that the next partition has no piece in it.
-    rig.engine.purgeWithin(ofMinutes(10).toNanos());
+
     rig.state = second;
     rig.change(changes -> changes.delete(groupOf(77), Rows.key(1)));
     rig.world.runFor(ofMinutes(2));

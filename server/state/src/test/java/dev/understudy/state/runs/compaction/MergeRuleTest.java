@@ -1,6 +1,7 @@
 package dev.understudy.state.runs.compaction;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.state.runs.compaction.MergeRule.Conditions;
@@ -63,5 +64,16 @@ class MergeRuleTest {
     List<Tier> runs = List.of(run(200, 200), run(1000, 0));
     assertEquals(0, MergeRule.due(1, runs, ROOMY));
     assertEquals(2, MergeRule.due(1, runs, new Conditions(0, 12, 1500, 0.1, Long.MAX_VALUE)));
+  }
+
+  @Test
+  void deletionsThatAnErasureLeavesLowestAreMergedAway() {
+    RunFile file = new RunFile(1);
+    Run.Tally tally = new Run.Tally(1, 0, 0, 0, true);
+    Tier only = Tier.of(new Run(file, 0, 1000, 0, 0, tally, Run.Seal.in(file, 0)));
+
+    assertEquals(1, MergeRule.due(1, List.of(only), ROOMY));
+    assertFalse(MergeRule.mayStay(only.pieces.get(0), true, 1000));
+    assertEquals(0, MergeRule.due(1, List.of(run(1000, 0)), ROOMY));
   }
 }
