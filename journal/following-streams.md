@@ -63,3 +63,28 @@ With 100,000 partitions the first standby stood still, for reasons that had noth
 | Each report listed every closed partition, and summed over all. That was 54% of a loop's samples. | A stream's number stands for all of its own, and modes are bits. |
 | A partition stores the time when its source has been silent for a second. So once the loop was late, all did at once, which made it later, until peers gave it up. | `Chores` lets 128 be under way. |
 | A command sent to all partitions at once, and waited up to 10 s before it asked one again. | 1,024 at a node, and each that is done brings on two more. |
+
+## What it costs
+
+`checks/bench/readers` ran with three nodes, 48 streams, 200,000 users and 4,000 writes a second. All processes shared four cores, the data was on tmpfs, and other work kept the machine's load at 25 to 110. So these single runs are leads.
+
+| | 225 partitions | 100,000 | Rate kept; the aim is 0.8 |
+|---|---|---|---|
+| A backup of 0.6 million messages | 7.1 s | 13.3 s; before bundles it had not ended after about 4 minutes | 0.54 |
+| A backup of 2.4 million | 17.0 s | 23.3 s | 0.73 |
+| A restore of 0.6 million | 5.2 s | 35 s | 0.15 |
+| An archive: how far behind; its processor time for a write | 0.3 s; 12 µs | 0.6 to 1.0 s; 42 µs | It kept up, and its peak was not measured |
+| A standby: making it; a planned switch | 4.8 s; 1.2 s | 47 to 52 s; 30 to 38 s | |
+| A standby's nodes, for a write | 151 µs | 490 µs | About 0.3 |
+
+With 7,200 partitions, and a node of each cluster killed under load, an archive had no gap and a standby of 12 streams switched. Both had the source's rows. A cluster of release 0.6 switched under load to one with streams and ten times the partitions, and the longest write waited 487 ms.
+
+**What stands in the way:**
+
+- A backup pays about 60 µs for each partition, for a read of its end, its export and a trace. By the two sizes above, that reaches 0.8 at about 4 million messages. Asking for a stream's ends and traces in one message would take away two of the three.
+- A restore logs three commands in each partition, and a planned switch sends five while writes wait. Both need a command that a stream takes for all its partitions.
+- A standby logs a step for each partition that has entries, and one a minute for each that has none. With many partitions that is a step for each write, where 225 share one among dozens. The position and the time would have to be kept for the stream.
+- After a standby's stream has moved, its lag shows the stored time, up to a minute ago, until each partition has heard the source again.
+- An archive that has fallen behind saves each partition again in a file of its own.
+- After a restart, `status` counts a stream's partition that a restore has closed as serving, until a command has asked it.
+- `incident` and `replay --dir` read a gathered partition only from its streams on, and `incident` only from the present one.
