@@ -75,6 +75,25 @@ class BehindPartitionsTest {
   }
 
   @Test
+  void aSectionThatFollowsAnotherTermIsNotApplied() {
+    Pair pair = new Pair(1);
+    pair.history.write(20);
+    int applied = (int) pair.state().appliedIndex();
+
+    for (Entry entry : pair.history.entries.subList(applied, pair.history.entries.size())) {
+      List<Section> sections =
+          entry.sections().stream()
+              .map(each -> each.partition() == HURT ? new Section(HURT, 0, each.run()) : each)
+              .toList();
+      pair.backup.log.partition(STREAM).append(entry);
+      pair.state().apply(Entry.ofSections(entry.term(), entry.index(), 0, sections));
+    }
+
+    assertEquals(Stop.Extent.PART, pair.extent());
+    pair.assertOthersAreExact();
+  }
+
+  @Test
   void aCopyThatIsAheadOfTheStreamWaitsForIt() {
     Pair pair = new Pair(1);
     pair.withholdASection();
