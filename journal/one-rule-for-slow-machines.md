@@ -107,9 +107,9 @@ Among 4,002 nodes, `zone+noise` gave 158-162 / **1,346-4,729**, where 48 nodes g
 | `three-nodes` | 13,697, 13,828 | 13,930, 14,103 | 4,325, 4,249 |
 | `hot-keys` | 79, 82 | 118, 185 | 126 |
 
-## In the product
+## The first attempt
 
-Who leads is built, in `node.balance` and `AskedHandovers`, behind the setting [`balance_by_wait`](../docs/balance-by-wait.md). It is the only change between these columns, which are emulated:
+Who leads was first built behind a setting, `balance_by_wait`. It is the only change between these columns, which are emulated:
 
 | Scenario | Off: p99 / longest | On | Seeds |
 |---|---|---|---|
@@ -158,22 +158,75 @@ TMPDIR=/dev/shm taskset -c 0-13 checks/bench/waits/run zone+noise --seed 1 --war
 **These runs show no gain,** either over the release or from the setting. With the setting, the longest wait was within 21 ms of its neighbour's, and the p99 was 3 to 12 ms higher. The stops alone would cost a p99 of 150 to 179 ms.
 Every build missed the aim of 600 ms on seed 2. No run had the waits of seconds that the setting is meant for, so they do not show whether it cures those.
 
-### Why it is off, and what comes next
+At about half of the peak, 160,000 calls/s, the same case gave these on an idle machine:
+
+| Build | Median p99 | Each run's longest wait |
+|---|---|---|
+| Release 0.6 | 283 | 825; 630; 501 |
+| f0b6ed9af | 264 | 917; 801; 504; 1,745 |
+| That, with the setting | 241 | 647; 952; 494 |
+
+### Why it stayed off
 
 1. **It moves roles near the peak.** Three equal nodes made no move at 58% and 85%, 13 at 96% and 54 in a closed loop, where the p99 rose from 389 to 426 ms. Of 700 seeds, explored before partitions took their queues along, ten overloads failed only for that, and one failed without the setting too. Queues there differ by chance, so the gain should probably count only beyond their own spread.
 2. **Its longest waits are worse under `pauses` and `packet-loss`.** That was not traced. A handover takes more round trips among all members than a commit, so it should probably wait while one lags.
 3. **It counts requests.** The worker should time the calls that are long. With streams, `RunTimes` and `Primary.recentRequests` must be fed for each stream, which was not tried.
 4. **The stories of the old rules,** such as `SlowMachineTest`, have not run with it. Some demand that a node gets nothing back while the fleet is idle, which this rule does not promise.
 
-The emulator's `restarts` also shows that a cold node which replays its log at full stretch can become a member, and is then set aside and copied anew. With either setting, some seeds then wait 0.7 to 3.7 s. That is for step 2 below.
+The emulator's `restarts` also showed that a cold node was given up while it replayed its log, and its partitions were copied anew.
 
-## What it replaces, and in which order
+## In the product
 
-| Step | Build | Delete | Needs |
-|---|---|---|---|
-| 1 | Who leads: built, and off. Nothing is deleted until it is on. | `PrimaryOffload`, `LoadMoves.handOver`, `PrimaryMoves.balance`, the rations in `Loads`, and the relief, excuses and doubts in `OverloadedMachines` | The four points above |
-| 2 | Leaving backups out, by the primary's proposal of members | `CongestionLimit`, `NarrowPeer`, the time-out in `Proposer.considerDrops`, the rest of `OverloadedMachines` and `StrainGauge`, and the comparisons in `DiskWatch` | Streams |
-| 3 | A takeover when the grace ends, and then a shorter lease and grace | The separate patience for a paused process | Steps 1 and 2 |
-| 4 | Successors by wait, feeding in spare time, and copies for load by cost | `Heat` | Waits and costs in the reports |
+[The rule](../docs/balance-by-wait.md) is now the only one. It is in `node.balance`, and the managers' side in `AskedHandovers`.
+
+### Where the long waits went
+
+Each node logged its queue, roles and threads ten times a second, and the client its slowest writes. With streams, at 55 to 57% of the build's own peak, the first attempt showed:
+
+| Case | The longest waits | Cause |
+|---|---|---|
+| `roll` | 557 to 738 ms, at nearly every restart | All peers gave to the cold node within one heartbeat. It went from 0 to 5 or 8 of 16 streams, its calls ran 300 ms late, and it handed them back. So the herd, which the model had ruled out, was real. |
+| `zone+noise` | 901 ms, of which 598 in the client | A node that lost 57% of its time went from 17 streams to only 13. As it led less, each stream was a larger share of its requests, and so seemed too large for any peer. |
+| `hot` | 0.6 to 4.7 s, all in the client, at a node that was 62% busy | `FloodGate` held the key to 16,000 calls/s and two for each other call. Shedding the node's other streams made that worse. |
+
+### What changed
+
+| Change | Why | What it gave by itself |
+|---|---|---|
+| The receiver invites one peer at a time. | Only it knows what it has just been given. | With the next row, `roll` fell from 625-738 ms to 122-337. |
+| Successors share by what each has carried. | Counts already say who is cold, slow or hot, so reports need no waits. | Not timed alone. `aFailoverDoesNotUndoItsRelief` fails without it. |
+| Shedding speeds up with the gain. A slice is measured against what peers lead, if that is more. | The second row above | `zone+noise` fell from 429-903 ms to 466-531. |
+| Work is 15 µs for each call, and the worker's time for each over 25 µs. | Sampling every eighth call missed rare costly ones, on paper. Timing all takes two readings of the clock. | Two keys of 8 ms a call are parted within 8 s. The cost to the peak was not measured. |
+| A receiver is judged by its worst queue of late, must end under 85% or with clearly less work, and must have answered since the trouble began. | Equal nodes differ by chance at their peak, and read each other's figures late when swamped. | A closed loop went from 54 moves to none. |
+| A partition stays while a member is late. | A handover waits for each member several times. | PAUSES |
+| The gate's pace rises until the node is 80% busy. | Its own journal shows that the neighbours' p99 hardly follows the pace. | The p99 of `hot` fell from 610-4,588 ms to 14-39. |
+| Catching up gets 10 ms at a time (`ReplaySlices`). | The emulated node was not set aside for being a slow member, as had been guessed. It fell silent, in turns of up to 9.7 s. | `restarts` went from 156 full copies to none, and with streams from 10. |
+
+### On real processes
+
+REAL
+
+### What failed
+
+| Tried | What showed |
+|---|---|
+| Counting a node's syncs as its wait | One slow sync kept primaries from an idle node for good, and equal slow disks traded them. A write waits for every member's sync, whoever leads. |
+| A receiver's queue of a quarter or an eighth of the giver's | As an overload begins, equal nodes estimate 2.5 and 25 s. So that try now waits until the giver has been stuck for 1.5 s. |
+| Shedding three or ten times as fast | For an emulated node that is flat out, the longest wait went from 589 ms to 681 and 692. At a third of the pace it was 384, but the node took 15 s to recover. |
+| Evening out while the receiver still caught up elsewhere | Writes that waited for that catch-up took 2.4 s in place of 1.9. |
+| Deleting all of `PrimaryMoves` | The first layout uses it, and a manager that replays its log must get the same layout. That part stays as `FirstPrimaries`, and a test pins its choices. |
+
+### What stands in the way
+
+- **A handover costs about two of the giver's present waits,** since the old primary is a member of the new term. That flat-out node's writes waited up to 208 ms for good without the rule. With it they wait 490 to 830 ms for a second, and then 20. Real handovers from slow nodes took 360 to 430 ms.
+- **`costly` is not a matter of who leads.** Its messages of 8 to 16 KB cost a backup nearly as much as the primary. Four keys have twelve replicas on nine nodes, so some node holds two, at 40% each. In the two bad runs the keys' primaries had shed all other streams, and still ran calls 150 to 500 ms late. Copies for load take 30 s, and go by what a node leads.
+- **A cold node's first stream waits 70 to 250 ms,** while its classes load. Only calls warm that code, and a backup runs none.
+- **Stops bound `zone+noise`.** They alone cost a p99 of 158 to 166 ms and a longest wait of 300. With a zone away, no member can be left out.
+
+## What it replaced
+
+`PrimaryOffload`, `PrimaryMoves` but for the layout's part, `LoadMoves.handOver`, `Heat`, the rations and handicaps in `Loads` and `Placement`, and the relief in `OverloadedMachines` are deleted.
+
+Leaving lagging backups out is to replace `CongestionLimit`, `NarrowPeer`, the time-out in `Proposer.considerDrops`, and the rest of `OverloadedMachines` and `StrainGauge`. A shorter lease can follow that.
 
 `StoppedPrimaryHandover` and `StuckCopies` deal with a stopped state and a stuck copy, and not with slowness, so they stay. A node that stays left out must in the end be replaced, as a dead one is.
