@@ -90,8 +90,9 @@ class BalanceByWaitTest {
   @Test
   void aColdNodeThatReplaysMuchIsNotGivenUp() {
     try (BusyFleet fleet = new BusyFleet(1, 6)) {
-      fleet.story.stop(0, Machine::kill);
       fleet.story.run(ofSeconds(15));
+      fleet.story.stop(0, Machine::kill);
+      fleet.story.run(ofSeconds(2));
       fleet.story.node(0).scaleProcessorTime(150);
       fleet.story.start(0);
       fleet.story.await(() -> fleet.held(0) == 3 * BusyFleet.EVEN_SHARE);
