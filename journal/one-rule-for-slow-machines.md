@@ -198,13 +198,27 @@ Each node logged its queue, roles and threads ten times a second, and the client
 | Shedding speeds up with the gain. A slice is measured against what peers lead, if that is more. | The second row above | `zone+noise` fell from 429-903 ms to 466-531. |
 | Work is 15 µs for each call, and the worker's time for each over 25 µs. | Sampling every eighth call missed rare costly ones, on paper. Timing all takes two readings of the clock. | Two keys of 8 ms a call are parted within 8 s. The cost to the peak was not measured. |
 | A receiver is judged by its worst queue of late, must end under 85% or with clearly less work, and must have answered since the trouble began. | Equal nodes differ by chance at their peak, and read each other's figures late when swamped. | A closed loop went from 54 moves to none. |
-| A partition stays while a member is late. | A handover waits for each member several times. | PAUSES |
-| The gate's pace rises until the node is 80% busy. | Its own journal shows that the neighbours' p99 hardly follows the pace. | The p99 of `hot` fell from 610-4,588 ms to 14-39. |
+| A partition stays while a member is late. | A handover waits for each member several times. | Emulated, with all changes: the longest wait of `packet-loss` is 958-1,025 ms, and of `pauses` 409-457. That is better than the first attempt's worst, but **still above** the old rules' 883-989 and 312-378. |
+| [The gate's pace rises](bugs/popular-key-is-held-back.md) while the node has room. | Its own journal shows that the neighbours' p99 hardly follows the pace. | The p99 of `hot` fell from 610-4,588 ms to 14-39. |
 | Catching up gets 10 ms at a time (`ReplaySlices`). | The emulated node was not set aside for being a slow member, as had been guessed. It fell silent, in turns of up to 9.7 s. | `restarts` went from 156 full copies to none, and with streams from 10. |
 
 ### On real processes
 
-REAL
+These are seeds 1 to 3 on an idle machine of 32 cores, with two clusters side by side, 16 streams a node, and every answer checked. No run took a full copy. Each load is the case's share of that run's own peak, which was 199,000 to 308,000 calls/s for nine nodes and 133,000 to 188,000 for three. The cases were shortened, and no backup was left out for its lag.
+
+```sh
+TMPDIR=/dev/shm taskset -c 0-15 checks/bench/waits/run roll zone+noise --warmup 22 --seconds 13 --set streams=144 --seed 1
+```
+
+| Case, as p99 / longest in ms | The first attempt | The rule | Aim |
+|---|---|---|---|
+| `zone+noise` | 197 / 429; 307 / 903; 246 / 520 | 199 / 466; 238 / 531; 246 / 518 | 250 / 600 |
+| `roll`, through four nodes; two | 35 / 732; 65 / 625; 60 / 738 | **33** / 122; 29 / 155; **44 / 337** | 30 / 200 |
+| `three-power-loss` | | 352; 405; 356 | 500 |
+| `three-restart+power-loss` | | 401; 366; 423 | 500 |
+| `even`, p99 | | 17; 20; 22 | |
+| `hot`, p99 | | **39**; 18; 14 | Twice `even` |
+| `costly`, p99 | | **3,457; 864; 108** | Twice `even` |
 
 ### What failed
 

@@ -51,6 +51,12 @@ class HotKeyTest {
 
       long nanos = longestOfSome(story, other);
       assertTrue(nanos < 2 * usualNanos, nanos + " ns, against " + usualNanos);
+
+      // By then the flood's pace has risen as far as it can.
+      for (long end = story.world.nanos() + 1_500_000_000L; story.world.nanos() < end; ) {
+        nanos = longestOfSome(story, other);
+      }
+      assertTrue(nanos < 2 * usualNanos, nanos + " ns, against " + usualNanos);
     }
   }
 

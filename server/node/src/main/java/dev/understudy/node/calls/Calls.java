@@ -102,7 +102,9 @@ public final class Calls {
     shares.onHeld(replicas.heldWrites());
     shares.onTick(parts.state().queueNanos(), parts.env().nanos());
     replicas.gauge().onCallWait(shares.waitNanos());
-    floodGate.onTick(replicas.gauge().busyPercent());
+    floodGate.onTick(
+        replicas.gauge().busyPercent(),
+        hotKeys.floodedPartitions().mapToLong(replicas::ownQueueNanos).max().orElse(0));
     hotKeys.onTick(parts.env().nanos());
     if (!behind.isEmpty()) {
       List<ClientConnection> due = List.copyOf(behind);

@@ -15,7 +15,8 @@ final class FloodGate {
   /** A fraction of what a worker does in a step. See journal/hot-keys.md. */
   private static final int LEAST_STEP_COST = 16;
 
-  private static final int MOST_STEP_COST = 1024;
+  /** About half of it. With more, a few large calls held up the other keys of their partition. */
+  private static final int MOST_STEP_COST = 56;
 
   /** Beyond this share of the busiest thread, in percent, the others' calls begin to queue. */
   private static final int BUSY_PERCENT = 80;
@@ -51,9 +52,13 @@ final class FloodGate {
     this.clock = clock;
   }
 
-  void onTick(int busyPercent) {
+  /** Takes how long the calls that it has let in wait behind each other. */
+  void onTick(int busyPercent, long queueNanos) {
     if (clock.turnNanos() - steppedNanos > FORGOTTEN_NANOS) {
       stepCost = LEAST_STEP_COST;
+    } else if (queueNanos > STEP_NANOS) {
+      // The backlog must stay here, where the other keys of its partition pass it.
+      stepCost = Math.max(LEAST_STEP_COST, stepCost / 2);
     } else if (busyPercent > BUSY_PERCENT) {
       stepCost = Math.max(LEAST_STEP_COST, FALL * stepCost);
     } else if (hasHeldBack) {

@@ -5,6 +5,7 @@ import dev.understudy.protocol.KeyLoad;
 import dev.understudy.protocol.wire.MalformedException;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Finds the keys that take much of a loop's calls. It decodes the keys of only a sample. */
 final class HotKeys {
@@ -58,6 +59,10 @@ final class HotKeys {
             ? heavy.stream().map(count -> count.key).toList()
             : List.of();
     return !flooding.containsAll(before);
+  }
+
+  IntStream floodedPartitions() {
+    return flooding.stream().mapToInt(PlacedKey::partition);
   }
 
   boolean floods(int partition, byte[] command) {

@@ -319,6 +319,12 @@ public final class Replicas {
     with(partition, Replica::onReady);
   }
 
+  /** How long a call would wait behind that partition's own, if it is led here. */
+  public long ownQueueNanos(int partition) {
+    LedPartition led = led(partition);
+    return led == null ? 0 : led.state.ownQueueNanos();
+  }
+
   public void onLongCall(int partition, long nanos) {
     Primary primary = host.primaryOf(host.numberOf(partition));
     if (primary != null) {
