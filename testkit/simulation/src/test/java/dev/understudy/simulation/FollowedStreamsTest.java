@@ -123,14 +123,17 @@ class FollowedStreamsTest {
     }
   }
 
-  /** Its reads wait for its writes, and are answered while an entry is being applied. */
+  /**
+   * Its reads wait for its writes, and are answered while an entry is being applied. They take so
+   * long that it is sought alone.
+   */
   @Test
   void itFindsAPartitionThatAlwaysHasWritesUnderWay() {
-    try (Story story = story(1, "fleet.disk_sync", "25ms")) {
+    try (Story story = story(1, "fleet.disk_sync", "100ms")) {
       String busy = userIn(0);
       story.client.send("append", busy, "x").result();
       Reader reader = new Reader(story);
-      for (int write = 0; write < 500; write++) {
+      for (int write = 0; write < 1000; write++) {
         story.client.send("append", busy, "x");
         story.run(ofMillis(4));
       }

@@ -78,7 +78,8 @@ final class StreamCalls {
   }
 
   void seek(LogMessage.Seek seek, Consumer<LogMessage> then) {
-    int stream = host.numberOf(seek.partitions().get(0).partition());
+    int first = seek.partitions().get(0).partition();
+    int stream = host.numberOf(first);
     Config config = host.configOf(stream);
     if (config == null || config.stream() == null || !logs.holds(stream)) {
       then.accept(new LogMessage.NotNow(seek.tag()));
@@ -87,7 +88,7 @@ final class StreamCalls {
           stream,
           seek.partitions().stream().mapToInt(LogMessage.Reached::partition),
           applied -> {
-            if (host.numberOf(config.partitions().first()) == stream) {
+            if (host.numberOf(first) == stream) {
               seekAsPrimary(seek, config, applied, then);
             } else {
               seek(seek, then);
