@@ -6,7 +6,7 @@
 
 **Cause.** A key with over half of a node's calls got a fixed pace, whatever room the node had.
 
-**Fix.** The pace rises up to 3.5 times, while calls are held back, those let in do not queue, and the node is at most 80% busy.
+**Fix.** The pace rises up to three times, while calls are held back, those let in do not queue, and the node is at most 80% busy.
 
 **Tests.** `HotKeyTest.aPopularKeyThatItsNodeHasTimeForBuildsNoBacklog`.
 
@@ -17,4 +17,4 @@
 | Fixed | 18,000 | 1.3, 10.1 | 1.5 | 210 | 1.6 |
 | Rising until the node is busy | 99,000 | 3.3, 17.0 | **37** | 1,548 | **11** |
 | That, and halved at a queue | 57,000 | 2.8, 17.2 | 3.0 | 1,256 | **11** |
-| That, with the limit | 51,000 | 1.8, 9.6 | 1.9 | 594 | 1.6 |
+| That, with a limit of 3.5 times | 51,000 | 1.8, 9.6 | 1.9 | 594 | 1.6 |

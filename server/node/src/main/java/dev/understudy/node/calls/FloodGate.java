@@ -16,7 +16,7 @@ final class FloodGate {
   private static final int LEAST_STEP_COST = 16;
 
   /** About half of it. With more, a few large calls held up the other keys of their partition. */
-  private static final int MOST_STEP_COST = 56;
+  private static final int MOST_STEP_COST = 48;
 
   /** Beyond this share of the busiest thread, in percent, the others' calls begin to queue. */
   private static final int BUSY_PERCENT = 80;
