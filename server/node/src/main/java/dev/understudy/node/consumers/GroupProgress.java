@@ -289,6 +289,12 @@ final class GroupProgress {
     }
   }
 
+  private void saveUnlessOver() {
+    if (!isOver) {
+      save();
+    }
+  }
+
   void save() {
     if (savingIndex != 0 || !term.canRun()) {
       onMoved();
@@ -362,6 +368,8 @@ final class GroupProgress {
       tookBack = false;
       knownCluster = queue.all.cluster();
       heardRecoveries = owner.recoveries;
+      // A recovered partition is soon handed to a better primary, which would tell of it again.
+      term.inTurn(this::saveUnlessOver);
     }
     queue.withdrawLoss(this);
     offerLoss();
