@@ -9,7 +9,7 @@ One machine of 32 cores cannot say. It holds a sixth of the cores, its nodes hav
 ## The answer
 
 **They do not carry it.** The fleet peaks at about 1 million writes/s, a twelfth of the hardware's limit. It keeps up with 750,000, but with waits of seconds, so the faults ran at a quarter of the rate.
-The brief's 4,000 machines were not run: this is 48 nodes of 4 cores in 24 racks and three zones, with three managers of 2 cores and 24 machines for the load.
+The full fleet of 4,000 machines was not run: this is 48 nodes of 4 cores in 24 racks and three zones, with three managers of 2 cores and 24 machines for the load.
 
 It is one run of f0b6ed9af with `streams = 768` and [one fix](bugs/waiting-reads-multiply.md), TLS and `checks/bench/fleet/main-job.toml`. All 676 million requests of the main load passed the check.
 The machines are virtual, their network runs through tunnels that use their cores, and their speeds differ by a factor of two. `checks/bench/fleet/table` prints all but the last row.
