@@ -27,8 +27,8 @@ final class Gifts {
   /** Later steps add this part of what the peer leads already. */
   private static final int GROWTH_DIVISOR = 4;
 
-  /** No node feels so little work, however cold it is. */
-  private static final long SLIGHT_WORK_MICROS = 2_000;
+  /** No node feels the work of one that is no busier than this, however cold it is. */
+  private static final int IDLE_PERCENT = 15;
 
   /** Each handover costs every member a configuration, whatever the partition's work. */
   private static final int MOST_AT_ONCE = 256;
@@ -44,7 +44,7 @@ final class Gifts {
   private final ReplicaHost host;
   private final Map<Integer, Receiver> peers;
   private final Map<Integer, Long> askedNanos = new HashMap<>();
-  private MoveRule.Giver giver = new MoveRule.Giver(new Load(0, 0, 0, 0), 0, false);
+  private MoveRule.Giver giver = new MoveRule.Giver(new Load(0, 0, 0, 0), 0, false, false);
   private long longSinceNanos;
 
   Gifts(ReplicaHost host, Map<Integer, Receiver> peers) {
@@ -53,7 +53,7 @@ final class Gifts {
     longSinceNanos = host.parts.env().nanos();
   }
 
-  void onTick(Load own, long now) {
+  void onTick(Load own, boolean losesTime, long now) {
     long sum = 0;
     for (Receiver peer : peers.values()) {
       sum += peer.told().workMicros();
@@ -61,7 +61,7 @@ final class Gifts {
     longSinceNanos = own.queueMicros() < LONG_QUEUE_MICROS ? now : longSinceNanos;
     giver =
         new MoveRule.Giver(
-            own, sum / Math.max(1, peers.size()), now - longSinceNanos >= STUCK_NANOS);
+            own, sum / Math.max(1, peers.size()), now - longSinceNanos >= STUCK_NANOS, losesTime);
   }
 
   /** What a share of 1 stands for. */
@@ -133,7 +133,9 @@ final class Gifts {
     int most =
         Math.min(
             Math.min(wanted, MOST_AT_ONCE), (giver.load().primaries() - to.told().primaries()) / 2);
-    long leftMicros = Math.max(SLIGHT_WORK_MICROS, giver.load().workMicros() / FIRST_STEP_DIVISOR);
+    long leftMicros =
+        giver.load().workMicros()
+            / (giver.load().busyPercent() <= IDLE_PERCENT ? 1 : FIRST_STEP_DIVISOR);
     leftMicros = Math.max(leftMicros, to.told().workMicros() / GROWTH_DIVISOR);
     List<Integer> chosen = new ArrayList<>();
     for (Primary primary : movable(now)) {

@@ -19,6 +19,13 @@ record MoveRule(Giver giver, Load to) {
 
   private static final double MARGIN_SHARE = 0.25;
 
+  private static final double PEAK_MARGIN_MILLIS = 150;
+
+  /** Chance leaves a node at its peak no less load than this, nor less of another's work. */
+  private static final double STARVED_LOAD = 0.3;
+
+  private static final double STARVED_WORK = 0.4;
+
   /** Up to this load, nodes are evened out by their counts alone. */
   private static final double EASY_LOAD = 0.5;
 
@@ -44,8 +51,9 @@ record MoveRule(Giver giver, Load to) {
    *
    * @param usualWorkMicros what its peers lead, on average
    * @param isStuck whether its queue has stayed very long
+   * @param losesTime whether its loop is held up, or its peers do without it
    */
-  record Giver(Load load, long usualWorkMicros, boolean isStuck) {
+  record Giver(Load load, long usualWorkMicros, boolean isStuck, boolean losesTime) {
     /** A node that leads little is busy as a backup, and that stays with it. */
     long fullWorkMicros() {
       return Math.max(1, Math.max(load.workMicros(), usualWorkMicros));
@@ -58,7 +66,9 @@ record MoveRule(Giver giver, Load to) {
     // A hot partition takes its queue along, so it moves only away from other work.
     double there =
         waitMillis(to, cost(workMicros)) + share(workMicros) * millis(giver.load.queueMicros());
-    double margin = MARGIN_MILLIS + MARGIN_SHARE * Math.min(here, there);
+    double margin =
+        (mayBothBeAtTheirPeak() ? PEAK_MARGIN_MILLIS : MARGIN_MILLIS)
+            + MARGIN_SHARE * Math.min(here, there);
     return hasRoom(workMicros) || isWorthATry(workMicros) ? here - there - margin : -margin;
   }
 
@@ -68,7 +78,8 @@ record MoveRule(Giver giver, Load to) {
    */
   boolean mayEven(long workMicros) {
     double after = load(to) + cost(workMicros);
-    return new MoveRule(new Giver(to, giver.usualWorkMicros, false), giver.load).gainMillis(0) < 0
+    return new MoveRule(new Giver(to, giver.usualWorkMicros, false, true), giver.load).gainMillis(0)
+            < 0
         && to.queueMicros() < SHORT_QUEUE_MICROS
         && (after <= EASY_LOAD
             || (workAfter(workMicros) <= 1
@@ -80,6 +91,17 @@ record MoveRule(Giver giver, Load to) {
     return to.queueMicros() < SHORT_QUEUE_MICROS
         && (load(to) + cost(workMicros) <= FULL_LOAD
             || (load(to) < NEVER_IDLE_LOAD && workAfter(workMicros) <= CLEARLY_LESS_WORK));
+  }
+
+  /**
+   * Callers that wait for their answers pile up at whichever node is a little slower just then, and
+   * leave the others partly idle.
+   */
+  private boolean mayBothBeAtTheirPeak() {
+    return !giver.losesTime
+        && load(giver.load) > EASY_LOAD
+        && load(to) > STARVED_LOAD
+        && workAfter(0) > STARVED_WORK;
   }
 
   /** On a fleet of noisy machines, no peer may ever look well. */

@@ -34,6 +34,9 @@ public final class PrimaryBalancer {
   /** A pause that is over is no queue, so a longer wait counts only if it goes on. */
   private static final long MOST_SUDDEN_NANOS = 100_000_000L;
 
+  /** A loop that is merely busy runs its ticks less late than this, on average. */
+  private static final long LOSING_TIME_NANOS = 10_000_000L;
+
   /** Each step looks at all that the node leads. */
   private static final long STEP_NANOS = 50_000_000L;
 
@@ -51,6 +54,7 @@ public final class PrimaryBalancer {
   private long steppedNanos;
   private long gainSinceNanos = NEVER;
   private double queueNanos;
+  private double lateNanos;
   private double arrears;
 
   /** The share of its work that is due to go. It is negative after a step that gave more. */
@@ -73,7 +77,7 @@ public final class PrimaryBalancer {
     }
     host.links.announce(own);
     followPeers(elapsedNanos, now);
-    gifts.onTick(own, now);
+    gifts.onTick(own, lateNanos >= LOSING_TIME_NANOS || host.isMostlyLeftOut(), now);
     double gainMillis = gifts.bestGainMillis();
     gainSinceNanos = gainMillis <= 0 ? NEVER : Math.min(gainSinceNanos, now);
     count(gainMillis, Math.min(MOST_COUNTED_MILLIS, (double) elapsedNanos / 1e6));
@@ -97,6 +101,8 @@ public final class PrimaryBalancer {
     latestNanos = Math.min(latestNanos, (long) (2 * queueNanos) + MOST_SUDDEN_NANOS);
     double weight = (double) Math.min(elapsedNanos, 2 * tickNanos) / SMOOTHING_NANOS;
     queueNanos += Math.min(1, weight) * ((double) latestNanos - queueNanos);
+    long tickLateNanos = Math.min(elapsedNanos - tickNanos, 2 * tickNanos);
+    lateNanos += Math.min(1, weight) / 3 * ((double) tickLateNanos - lateNanos);
     return new Load(
         (long) (queueNanos / 1000) + (host.isMostlyLeftOut() ? LEFT_OUT_MICROS : 0),
         host.links.gauge.busyPercent(),
