@@ -146,6 +146,13 @@ class RegroupingTest {
   }
 
   @Test
+  void aParentsLogStaysUntilTheListOfItsLastCheckpointIsDurable() {
+    long seed = 202_701_340_367L;
+    Simulation simulation = new Simulation(Drawn.by(seed), Subject.inbox(), seed);
+    assertEquals(List.of(), simulation.run().report().violations());
+  }
+
+  @Test
   void theRowsOutliveTheParentsLog() {
     try (Story story = story(60, 0, "settings.segment_bytes", "16KB")) {
       appendToAll(story, 1);

@@ -171,6 +171,11 @@ public final class RunState implements LiveState {
     health.awaitPeer();
   }
 
+  /** How far a list has it that no crash can take back. */
+  public long durableIndex() {
+    return durable.index();
+  }
+
   /** How far the store's next list has it. */
   public Position storedPosition() {
     return stored;

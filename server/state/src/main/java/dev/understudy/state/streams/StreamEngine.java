@@ -132,7 +132,7 @@ public final class StreamEngine implements Engine {
                 ? stored.term()
                 : logs.partition(source.number).termAt(lone.appliedIndex()));
         if (through != null) {
-          Ancestor own = new Ancestor(source.number, true, stored.index() + 1, through);
+          Ancestor own = new Ancestor(source.number, true, lone.durableIndex() + 1, through);
           lineage.add(own);
           unapplied.add(own.after(lone.appliedIndex()));
         }

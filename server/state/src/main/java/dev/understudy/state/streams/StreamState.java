@@ -165,10 +165,13 @@ public final class StreamState implements LiveState {
     return ancestors;
   }
 
-  /** What a stream that takes its partitions over must store, of this log through that entry. */
+  /**
+   * What a stream that takes its partitions over must store, of this log through that entry. A
+   * checkpoint counts only once its list is durable, since a crash brings back the one before.
+   */
   List<Ancestor> lineage(Position through) {
-    Ancestor own = new Ancestor(number, false, listed.low().index() + 1, through);
-    return Stream.concat(listed.ancestors().stream(), Stream.of(own)).toList();
+    Ancestor own = new Ancestor(number, false, durable.index() + 1, through);
+    return Stream.concat(ancestors.stream(), Stream.of(own)).toList();
   }
 
   /** Those of them that some partition may not have been given yet. */
@@ -194,7 +197,7 @@ public final class StreamState implements LiveState {
       engine.catalog.unlistStream(number);
       return null;
     }
-    StoredStream row = new StoredStream(number, left, listed.low(), reached, listed.ancestors());
+    StoredStream row = new StoredStream(number, left, durable, reached, ancestors);
     StreamState remainder =
         new StreamState(
             engine,
