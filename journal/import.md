@@ -33,3 +33,19 @@ A bad line does not stop the import, since a line that cannot be parsed has no k
 ## Giving way
 
 A fixed rate must be guessed, and a priority in the nodes would touch every queue. So the importer keeps a window for each node, which it sizes by how much later its answers come than they ever did. One window for the whole cluster would pile up at the slowest node.
+
+## What it reaches
+
+This is one run on four cores of a busy machine, with three nodes of one core, so the importer and the clients shared the fourth. It is a lead, and no baseline.
+
+```sh
+TMPDIR=/dev/shm CORES=1 LINES_TO_IMPORT=1500000 USERS=100000 taskset -c 0-3 checks/bench/import --set streams=48
+```
+
+| | Writes/s |
+|---|---|
+| The peak of a closed loop of clients | 71,882 |
+| The import, as a whole command | 42,517, or 59%. **The aim of 80% is missed.** |
+| The same beside clients at half of the peak | 24,479. Their p99 went from 29 to 68 ms. |
+
+In a second run, the first reading took 5 s and the cold importer's first 4 s did little. The other 23 s ran at about 63,000 lines/s. So the gap is mostly fixed cost on one core, which more cores should shorten, since parsing uses all. That was not measured.
