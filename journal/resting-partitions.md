@@ -91,4 +91,4 @@ This is `all-partitions.toml` with 144 streams on nine nodes of two cores. The a
 | dd7d56a4 | 451 ms | 419 ms | 557 ms | 217 ms |
 
 In that kill the first decision came after 112 ms, and no node applied one before 293. The cause was not found, and three nodes with 100,000 partitions did not show it. Three things were changed on suspicion: the managers rehearse with streams, `StreamLocated` has a written codec, and a new primary looks at no partition unless the service has work of its own.
-Of the zone's wait, 256 ms pass before the silence counts.
+Of the zone's wait, 256 ms pass before the silence counts. The nine nodes were not run again after those changes, nor were the messages after theirs.

@@ -14,3 +14,5 @@ None loses a write or gives a wrong answer. A run ends at its first violation, s
 | 10300008363, 10400002272 | A write waits 15 s or 19 s. | 750 or 375 KB/s are written to links with 80 ms and 4% loss, which [carry](../slow-hardware.md#lost-packets) 110 to 550 KB/s. | The known limit of lossy links |
 
 Two later seeds meet that last limit too. 181638148079 has the same links and 750 KB/s, and a read waits 15.6 s behind the writes. 181638149378 writes 375 KB/s to links that lose a fifth of their packets, and so carry under 50 KB/s.
+
+**Later.** The overload beside a power loss (seed 10600011596) no longer takes 11 to 12 s to settle, since primaries move to where calls wait less. Ten timings pass, and four further ones settled in 2.1 to 2.6 s, with about 800 reconfigurations each. Its mark is gone.

@@ -43,7 +43,6 @@ class OpenSeedsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "it takes 11 to 12 s", with = "settled_s is 1[0-4][.,]")
   void anOverloadBesideAPowerLossSettlesWithinTenSeconds() {
     assertNeverShows("settled_s", 10_600_011_596L, 10);
   }
