@@ -64,7 +64,8 @@ The last misses the aim of 500 ms. Twelve JVMs shared the four cores there, on a
 - **Evening out primaries meanwhile.** The handovers were undone by the next merge, and kept streams from merging. The price is that a node which returns during a gathering leads little until it is over.
 - **A regrouping every 0.4 s,** forced in exploration, can starve an archive of one partition. The rule of shares waits 2 s for a new stream's load.
 
-Exploration found [these bugs](bugs/regrouped-states-at-a-start.md), all before the setting was drawn for everyone. None was in the model's rules. All were in what the model takes as one step: what a node finds on its disk at a start.
+Exploration found [several bugs at a node's start](bugs/regrouped-states-at-a-start.md), [a parent's log that went too soon](bugs/parents-log-went-before-the-list.md) and [a removed node that returned](bugs/removed-node-returns-with-a-parent.md).
+None was in the model's rules. It takes the log and the store's list as one disk, and removes no nodes. The last two came late, so search longer before turning the setting on.
 
 ## What is left
 
@@ -73,3 +74,4 @@ Exploration found [these bugs](bugs/regrouped-states-at-a-start.md), all before 
 3. An ended log's object stays on the heap until the node restarts.
 4. Four of the model's rules have no planted bug: `END_IN_OWN_TERM`, `STORE_ALL_CHILDREN`, `NOTHING_BESIDE_BASE` and `RECOVER_KEEPS_PARTITIONS`.
 5. No real cluster of 24 nodes has grown this way.
+6. Exploration draws no regrouping beside an overload, whose seeds expect no reconfiguration. When it did, two of them took 4 and 16 s to settle.

@@ -294,6 +294,28 @@ class RegroupingTest {
   }
 
   @Test
+  void aRemovedNodeThatStoresOnlyAParentStaysOutAfterARebuild() {
+    try (Story story = story(60, 1, "fleet.nodes", 4, "settings.copy_delay", "2s")) {
+      int removed = story.backups().get(0);
+      appendToAll(story, 1);
+      assertEquals(1, sizes(story).size(), "it has been divided too soon");
+      story.cluster.nodes.get(removed).mayHalt = true;
+      story.node(removed).pause();
+      new StoryOperator(story).finish(new OperatorMessage.RemoveNode(removed));
+      story.await(() -> sizes(story).size() > 1);
+      story.run(ofSeconds(3));
+      RebuildTest.wipeManagers(story, 2);
+      story.node(removed).resume();
+      story.run(ofSeconds(3));
+
+      new RebuildTest.Command(story).run(true);
+
+      story.await(() -> !story.node(removed).isRunning());
+      assertEquals(3, new StoryOperator(story).status().nodes());
+    }
+  }
+
+  @Test
   void recoverGoesOnFromWhatAFormerHoldsOfTheParent() {
     try (Story story = story(60, 1, "fleet.nodes", 4, "settings.copy_delay", "4s")) {
       int former = story.backups().get(0);

@@ -426,7 +426,14 @@ final class NodeCensus {
   /** A charter may be older than a configuration, or be missing from nodes that hold data. */
   private Set<Integer> everyone() {
     Set<Integer> nodes = currentRoster();
-    highest.values().forEach(config -> Arrays.stream(config.nodeIds()).forEach(nodes::add));
+    highest.values().stream()
+        .flatMapToInt(config -> Arrays.stream(config.nodeIds()))
+        .filter(node -> !removed.contains(node))
+        .forEach(nodes::add);
+    if (!removed.isEmpty() && plan != null) {
+      // A removed node may be the last to store a stream that has ended, and is named in it.
+      claims().owners.forEach(config -> Arrays.stream(config.nodeIds()).forEach(nodes::add));
+    }
     answers.forEach(
         (node, answer) -> {
           if (!answer.inventory.held().isEmpty()) {
