@@ -121,6 +121,7 @@ One file for each design decision: the problem, the options tried with their num
 ## The cost of a write
 
 - [The cost of a write](write-cost.md)
+- [The cost of a write among many users](cost-of-a-write.md)
 - [What a busy turn waits for](busy-turns.md)
 - [A lone write](lone-write.md)
 - [Past the page cache, and fewer wake-ups](past-the-page-cache.md)

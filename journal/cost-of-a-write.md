@@ -1,0 +1,144 @@
+# The cost of a write among many users
+
+## The problem
+
+Release 0.6 saves about 90,000 writes/s of `many-users.toml` on three nodes of two cores. The aim was 2.5 times that. **It is missed by far**: see [the result](#the-result).
+[Streams](streams.md) had taken the loop from 11 to 6.5 µs a write, which left the workers as the busier side, with 8.
+
+## Method
+
+Shares are of one node's samples in async-profiler, on a busy machine: three nodes of one core and 1 GB, 130,000 users, 7,200 partitions in 48 streams, at the peak. Each is one run, and the rate there swings by a fifth.
+So a change is judged by the share of the code that it touches. One profile of the real scenario on a quiet machine had much the same shares.
+
+## The roofline
+
+The machine takes 210 ns for a load that depends on the one before, 11 ns for each of many that do not, and copies 9 GB/s.
+
+| For one write on one node | Least µs | How it is counted |
+|---|---|---|
+| Sockets, log, checksums, ids and rows | 2.2 to 2.9 | A bare prototype, with one flat table of users and no merges, failover or typed service |
+| Flushes and merges | 0.4 | 0.9 KB reach the files: three copies, a checksum and parity |
+| The processor's misses in a store of sorted runs | 0.3 | About 25 lines, if all overlapped |
+| In all | 2.9 to 3.6 | 550,000 to 690,000 writes/s on two cores |
+
+A node takes about four times that, and took five to six. Forty misses that do not overlap would explain the difference.
+
+## What each change gains by itself
+
+| Change | Before | After |
+|---|---|---|
+| Parity is summed a word at a time. The compiler had gone byte by byte, on the loop. | 11.0% just after a preload | 0.5% |
+| The room for growth is reviewed only for partitions with a queued write | 0.8% | Under 0.2% |
+| **A primary keeps the rows that were read, by group** (`RowCache`). Scans and gets in calls; the upkeep and fetching of the cache are given beside them. | 8.8% | 6.2%, and 3.8% for the upkeep |
+| A short scan also caches the next 3 KB. Finding the oldest of 1,000 messages. | 12.7% | 6.2% |
+| **A backup joins a partition's runs**, up to 8 KB or a second (`StagedRuns`). Applying and fetching, on the worker. | 21.6% | 18.4% |
+| **Stored text goes into a result without being decoded**: an overload may return `Text`. Decoding and encoding a page. | 2.9% | 1.0% |
+| Changes are applied where they lie (`ChangeCursor`) | 6.3% | 5.7% |
+| Allocation: those two, sections that are checked without a copy, and one buffer for results | 6.3 KB | 3.3 KB |
+| That, and a young generation of 128 MB on pinned nodes too, as on any other. The collector's threads. | 5 to 6% | 1.7% |
+| A `KeyState` under 2 KB keeps no instance, and what this code has written is known by fingerprint | 20% for the collector | Its median pause went from the release's 11.7 ms to 3.7 |
+| The queues of messages are in `Slots` | 11% for G1's refinement | Not profiled again |
+
+### The cached rows
+
+A group's known rows lie side by side in the ring of the block cache, so they take no memory of their own. Each slot says whether a row may lie between it and the next. Only what was read gets in, so a cold write reads no more blocks than before.
+A descent that starts at a group's end also notes that nothing lies beyond, and later appends then fall into known room. A group that outgrows 16 KB begins anew.
+
+**The cache gains only a few percent**, where a prototype had given 1.24 times. That one had 24 partitions, one page for each user at a fixed place, and no eviction.
+Here a run is too short for the colder half of the users to be listed twice, so nearly half of a page's cost is still first reads, which now also fill the cache. And each write pays for the upkeep and for a second set of misses.
+It gains more once the users have been read. These are pairs of single runs of one build, with its learning switched off and on:
+
+| % of a node | Reading in calls | Upkeep and fetching | The workers in all |
+|---|---|---|---|
+| 40,000 inboxes of 20 | 9.5; 4.9 | 0.1; 3.8 | 34.4; 32.4 |
+| 2,000 inboxes of 1,000 | 15.8; 10.8 | 0; 3.2 | 44.1; 40.3 |
+
+| Option | Why not |
+|---|---|
+| Read the whole group at its first get | A cold write would wait for several blocks in place of one. |
+| Cache only the merged runs, under the memtable | Most groups are written once in a memtable's life, so nearly every read would merge again. |
+
+### Backups
+
+| Option | Why not |
+|---|---|
+| Keep a memtable's worth of raw entries, and build the table just before its flush | About 7% by the profile, but a takeover of 1,200 partitions would first need about 40 ms of applying. |
+| Put off applying in `Applier` | Takeovers, copies and readers all expect a backup to have applied what is committed. |
+| Join the runs of a whole stream | Every use of a partition's state would have to know. As built, any task on its track takes them along. |
+
+The first pages were linked by references, and G1's refinement rose from 1.0 to 3.7%. They are now known by number.
+The gain is less than the 7% that we had reckoned. A partition's own objects are shared by a dozen writes, but each write's group is still cold.
+
+## The compiler's limits stay
+
+Three clusters of `checks/bench/many-users` ran side by side on a quiet machine, with 48 streams and the first of these changes, and changed cores between three rounds.
+
+| Options | Thousand writes/s | Longest wait at a kill, at 70,000 writes/s, ms |
+|---|---|---|
+| **As they are** | 105; 107; 108 | 253; 134; 126 |
+| `PerMethodTrapLimit=1` | 109; 118; 124 | 275; 222; 196 |
+| The JVM's own traps and inlining | 111; 117; 119 | 1,354; 333; 197 |
+
+Traps would give a tenth more, and add half to the longest wait. Inlining gives nothing, and such a node needs 20 s more to reach its pace. A limit of 0 also turns off the intrinsics that may trap, as for decoding strings.
+
+## What did not work
+
+| Tried | Result |
+|---|---|
+| Fetching a stream's partitions on the loop before their requests | 6.0% before, and 6.1% with the fetching. Removed. |
+| The same before an entry's sections | 3.8% and 4.0%. An entry has only a few, so their misses hardly overlap. Removed. |
+| Fetching the slots at which a memtable's search begins | It cost the 0.7% that it saved. |
+| 6 streams for 48 | The loop took a tenth less, and the rate was the same. One run. |
+| A young generation of 20 MB, to stay in the processor's cache | 100,000 writes/s beside 116,000 with the parallel collector. One run. |
+| 8,192 calls in flight | 129,000 writes/s in that same run, at a p99 of 134 ms. |
+
+**A mistake.** Giving `Entries` an offset changed the format of archives, since `Records` derives a codec from a record's components. The tests of released data caught it before any release.
+
+## Not done
+
+- **Applying on the primary as a call runs**, worth 6 to 8%. A deposed primary would have to undo that, and no flush or copy could take it before its commit.
+- **Deleting the loop's read-ahead.** With streams it costs about 1.5% and gains nothing. But lone partitions [gain 12%](many-partitions.md#the-second-attempt-flat-lists-of-parts) by it, and the memory store and every upgraded cluster have those.
+- **The client and the gateway.** Their profiles are flat too. The largest parts of the client are its sockets, a fifth, and the sweep of its lanes, 6%.
+
+## The result
+
+Release 0.6 and a4640de5 ran side by side on a quiet machine of 32 cores, with the data on tmpfs and every answer checked, and changed cores between three rounds. The host was busy in the first.
+
+| `many-users peak`, for 20 s | Writes/s | p99, ms | Times the release | µs a write on a node, last two rounds |
+|---|---|---|---|---|
+| Release 0.6 | 65,409; 96,563; 95,058 | 60; 40; 40 | | 17.9; 18.0 |
+| With 48 streams | 96,165; 132,850; 144,639 | 41; 29; 26 | 1.47; 1.38; 1.52 | 13.4; 12.0 |
+| Without streams, as by default | 73,650; 104,632; 101,566 | 52; 38; 39 | 1.13; 1.08; 1.07 | 15.3; 16.0 |
+
+With streams the rate was still rising at the end of each run. That commit also reconfigured up to 959 partitions in a run with no fault, which the scenario forbids and the release did not do.
+
+These had inboxes of 2, and four clusters at once. A feature had one round each, and 48 streams.
+
+| | Release 0.6 | a4640de5 | Times |
+|---|---|---|---|
+| Longest wait at a kill, at 60,000 writes/s, ms | 592; 384; 245 | 222; 133; 105 | |
+| A node's cores in those runs | 1.47; 1.58; 1.57 | 1.39; 1.51; 1.53 | |
+| An event from each append, writes/s | 57,203 | 68,943 | 1.2 |
+| A message from each append | 30,615 | 39,551 | 1.3 |
+| The inbox as a `KeyState` | 59,925 | 99,194 | 1.7 |
+
+So below the peak a node takes nearly as much processor time as before: its turns only get shorter.
+Ten steady minutes, 40% of the peak, nodes of eight cores, TLS, the gateway, JRaft and Aeron were **not measured** against the release.
+
+## What stands in the way
+
+| Part | % of a node |
+|---|---|
+| The kernel: sockets, files and wake-ups | 14 |
+| The loop: taking requests, and answering them | 11 |
+| The loop: entries, acks, commits and the log | 12 |
+| The loop: handing sections to workers | 6 |
+| Workers: fetching partitions and groups into the processor's cache | 15 |
+| Workers: applying | 9 |
+| Workers: calls | 13 |
+| Flushes, merges and parity | 10 |
+
+That is the quiet machine's profile. No method takes more than 4.4% by itself, and that one is the copying of arrays. A sixth of the two cores stays idle, since a write needs all three nodes and the calls move in lumps.
+
+A write still visits some 15 objects of its partition on a backup's worker and 25 on the primary's, twice, and a dozen on the loop. Each is cold, since 7,200 partitions and the young generation turn the last cache over within milliseconds.
+Twice the rate needs both of two redesigns: one memtable and one table of ids for each stream, with a partition as a row in flat arrays; and backups that are sent runs and do not build them, which is a fifth of a node.
