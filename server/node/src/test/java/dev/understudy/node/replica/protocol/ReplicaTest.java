@@ -203,7 +203,7 @@ class ReplicaTest {
       }
       return switch (method.getName()) {
         case "exists" -> exists;
-        case "appliedIndex" -> exists ? end.index() : 0L;
+        case "appliedIndex", "reachedIndex" -> exists ? end.index() : 0L;
         case "recoverableEnd" -> exists ? end : null;
         case "isInLog" -> exists && own != null && end.isIn(own);
         default -> method.getReturnType() == boolean.class ? false : null;
