@@ -64,6 +64,8 @@ Each load is 57% of that run's own peak, and the peaks differ by a third, so onl
 ## What stands in the way
 
 1. **A zone's return got worse in two runs of three,** and in none was it whole when the case ended, where before it took 14 to 17 s. That was not traced. Cold nodes are late by habit, so they probably stay learners. Mend this before streams become the default.
+   **It also moves roles at a closed loop's peak,** with no fault: about 1,900 configurations in 18 s on three nodes of one core. The backup that is busiest just then is left out and sheds its primaries, and another becomes the busiest.
+   Allowing 150 ms and no habit between two nodes that are over 75% busy still gave 548 and 2,392, on a busy machine, so that was not kept.
 2. **Too many writes have two copies under noise.** One node at a time loses up to 60% of its time there, and it is a member of a third of the streams. A margin that let it stay would let syncs of 20 ms stay too.
 3. **Lossy links still cost seconds.** In the emulator each link stalls too rarely to make a habit, and a sick primary leaves its healthy backups out. The managers see all of a node's links, so they should probably take its roles without its help.
 4. **A stopped primary** is replaced no sooner than before, and the lease is as long.
