@@ -73,7 +73,6 @@ class IdleOptionsTest {
         "drill SCENARIO --config DIR/absent.toml | no such file",
         "load SCENARIO --cluster NOBODY --config DIR/absent.toml | no such file",
         "backup --cluster NOBODY --to gs://chat/backup | is an address",
-        "backup --cluster NOBODY --to gs://chat/backup | is an address",
         "backup --cluster NOBODY --to vault:/backups/chat | is an address",
         "backup --cluster NOBODY --to me@vault:backups/chat | is an address",
         "backup --cluster NOBODY --to s3:chat/backup | is an address",

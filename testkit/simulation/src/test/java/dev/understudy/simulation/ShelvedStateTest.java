@@ -84,26 +84,28 @@ class ShelvedStateTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"memory", "disk"})
-  void theCopyTakesThePlaceOfWhatWasShelvedEachTime(String store) {
-    // Only a node that goes on alone trims what the former has missed.
-    try (Story story = Story.withoutLogKeepers(1, settings(store, 2, "1MB"))) {
-      int first = story.primary();
+  @CsvSource({"memory,2", "disk,2", "memory,3", "disk,3"})
+  void theCopyTakesThePlaceOfWhatWasShelvedEachTime(String store, int nodes) {
+    // Beside a log keeper, a last node would keep all that the former has missed.
+    Object[] settings = settings(store, nodes, "1MB");
+    try (Story story = nodes == 2 ? Story.withoutLogKeepers(1, settings) : new Story(1, settings)) {
       int former = story.backups().get(0);
+      List<Integer> others =
+          IntStream.range(0, nodes).filter(node -> node != former).boxed().toList();
       saveOnAll(story);
       for (int copies = 1; copies <= 2; copies++) {
         leaveBehind(story, former);
         story.start(former);
-        story.awaitWhole(2);
+        story.awaitWhole(nodes);
         assertEquals(copies, story.count(copyReceived()));
       }
       story.client.append("after the copies");
       List<String> all = story.client.bodies();
       story.run(ofSeconds(3));
       story.stop(former, Machine::powerLoss);
-      story.wipe(first);
+      others.forEach(story::wipe);
       story.start(former);
-      story.start(first);
+      others.forEach(story::start);
       new StoryOperator(story).recover();
 
       assertEquals(all, story.client.bodies());
