@@ -722,3 +722,45 @@ Judged by reading the differences since 52970d7f that the last two sections leav
 | The marked `anArchiveKeepsUpOverLinks…` starts at another timing, and tries 100 and not 10 | **Right.** It keeps an open bug in sight. The first ten timings, which pass, no longer run. |
 | `ClusterStateTest.aLogOfAnotherFormatIsRefused` offers format 5 | **As strict.** That is the first unknown one. |
 | `DecisionsTest`, `DamagedRowsTest`, `WatchdogTest`, `StandInsInTurnTest`, `released-records.txt`, the plant `unknown-copy-deleted` | **As strict.** Names change, helpers are shared, and cases are added. |
+
+## A review of the changes for pieces, regrouping and one rule for primaries
+
+Judged by reading the differences since f0b6ed9af, by one that wrote none of them. Only what it mended and the three floods were run.
+
+### Looser
+
+| Change | Verdict |
+|---|---|
+| The saved floods of one key (198, 4200300697, 4200300698) demand `under_replicated_s = 0` in place of `reconfigurations = 0` | **Looser, and changed after they failed.** Moving other partitions off a flooded node is now wanted, and no member may be given up. But nothing bounds the moves: the runs make 4, 116 and 156, where the flooded node's share of the primaries is 3, 60 and 75. |
+| `OverloadDraw` forbids reconfigurations only under even load on 60 or more lone partitions, with no timers or messages | **Looser.** Exploration no longer sees roles that flap in the other overloads. The saved overloads with timers and messages keep the old limit. |
+| `SaturationTest`'s two machines that kept their roles may now hand primaries over | **Looser about roles, and a real trade.** They must stay members and regain their share. The first gains limits on waits, which it had none of, but its longest wait rose from 208 ms to 490–830 ms and the limit is 1 s. |
+| `SlowMachineTest`'s slow node may regain primaries in a lull | **Looser.** Load that returned used to meet no slow primary. A new test gives it the 1 s of the first slowness. |
+| `LoadBalanceTest.aPassingSkewMovesNothing` became two tests | **Looser, as the rule is.** A skew of 45 s moved nothing. Now one of 20 s copies nothing, and one that keeps no call waiting moves nothing. |
+| `DamagedStreamsTest.requestIdsThatTheLastMemberHasLost…` flips a file's first block, and not its end | **Narrower, as the promise is.** The end is now a root that a shard shares, and without parity its loss stops all of that shard. The new flip hits request ids as the old one did, and `resume` is checked too. |
+| The mark of `OpenSeedsTest.copiesLeaveTheLogsOfNearlyFullNodesRoom` excuses a second message of P4 | **Wider.** One timing was traced to the same full disk. Another cause of that message would now go unseen in these timings. |
+| `GroupConsumers` owes a group nothing while its home is down and no serving partition has its row | **Looser, and right:** no consumer can learn of the group then. |
+| `TokenConsumers` lets an early event come twice where streams were regrouped | **Looser only in new seeds.** Delivery is at least once, and the count may not grow after the first five seconds. |
+| `StoreHistoryTest` lets a call end unanswered once damage is told | **Slightly looser, and right.** Damage without a flipped bit still fails. All histories now take rare branches, so seeds 1 to 24 are other histories than before. |
+| `ShelvedStateTest.theCopyTakesThePlace…` moved to level 2 | **Narrower, and mended.** Level 3, whose copies differ, was left out. It now runs there too, with three nodes. |
+| The upgrade scripts' nodes start with `--skip-state-check` | **As strict for what they test,** the check of each write. They no longer run the default start, which `CheckServiceTest` covers. |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| `LogKeeperTest.aFormerThatIsStillCopying…` and `RepairTest.alsoIfThePrimarysLogIsDamaged` damage the log where they filled the disk | **As strict.** A last node no longer trims, and the assertions stay. The first still waits for a shelved state, and the second still guards its plant. |
+| `SharedLogTest.oneThatKeepsAll…` demands no trim | **Stricter.** |
+| `StandInsInTurnTest.alsoIfTheLastNodeIsShortOfRoom` writes until one is refused | **Stricter about loss:** the mark is gone and the checkers stay on. Writes may now be refused, which is the fix, and a new test demands that they go on afterwards. |
+| Marks are gone from `ConsumersAfterARecoveryTest` and `BalanceByWaitTest.norAtTheirPeak`, and two scripts from `checks/bugs/open`. `LargeReplicaTest`'s mark names less. | **Stricter.** |
+| `PlacementTest` loses `twoHotPartitionsStopSharingAPrimary` and one demand for even primaries | **As strict.** `LoadBalanceTest` and `BalanceByWaitTest.aGrownFleetEvensOutItsPrimaries` demand the same of emulated nodes, with the same 10%. |
+| The rest of `LoadBalanceTest` has calls of 10 ms at a tenth of the rates | **As strict,** with limits scaled alike. The lone hot partition takes 90% of its node, so one that overloads its node is left to the floods above. |
+| `BalanceByWaitTest.hotKeys…` has no run without the rule | **As strict,** but it no longer shows that the keys begin on one node. |
+| `DamageTest.aDamagedStateThatIsErasedIsSetAside` expects only the files that were live | **Right.** A power loss may bring back deleted files, and still none may be left. |
+| `SpaceTest` stores random bytes, and counts tiers. `GroupRootsTest` empties the cache of rows. `KeyStateTest` caches a state of 3,000 bytes. | **As strict.** Zeros would compress away, cached rows would hide the notes, and a new test covers small states. |
+| Stories, saved scenarios, `EarlyVerdictTest` and `SecondFaultTest` name the memory store | **The same runs as before.** Other scenarios now run on the disk store with the same limits, and no longer on the memory store. |
+| The checkers know a log by its slot | **As strict without regrouping.** With it, a stream inherits its parents' excused losses, and one is excused if restored managers override a stream that had committed nothing of its own. Overloads are not explored beside regrouping. |
+| `EventsInOrder` counts only erasures of the present history. `GroupDeliveries` no longer excuses a group that is created anew. | **Right, and stricter.** |
+| `ArchiveCheck` counts a stream's entry once it is committed and applied. `SavedState` skips the request ids of a state at index 0. | **Right.** Rows are still compared. |
+| `OperatedStreamsTest.readersOfLogsAreRefused` is gone. `IdleOptionsTest` no longer refuses `s3://`. | **Right.** Both are features now, with tests of their own. |
+| `checks/planted/run` lets a bug name its first seed | **As strict.** The number of seeds stays. |
+| `MovingDataTest`, `ArchiveTest`, the stories of two regions, `HotKeyTest`, `TracedPositionTest`, `FailoverWarmUpTest`, `ReleasedMessagesTest`, `MergeRuleTest`, `BlocksReadTest`, `EraseTest` | **As strict.** Signatures change, helpers are shared, and cases are added. |
