@@ -62,10 +62,10 @@ The last misses the aim of 500 ms. Twelve JVMs shared the four cores there, on a
 
 - **Regrouping as fast as the ends came.** Ending or beginning a log costs each member's loop about 0.3 ms, so thousands in a row kept writes waiting. A primary now pauses 3 ms for each parent and child.
 - **Evening out primaries meanwhile.** The handovers were undone by the next merge, and kept streams from merging. The price is that a node which returns during a gathering leads little until it is over.
-- **A regrouping every 0.4 s,** forced in exploration, can starve an archive of one partition. The rule of shares waits 2 s for a new stream's load.
+- **Regroupings in quick succession,** as exploration forces them, can starve an archive, and keep a consumer group from setting a bad event aside. The rule of shares waits 2 s for a new stream's load.
 
 Exploration found [several bugs at a node's start](bugs/regrouped-states-at-a-start.md), [a parent's log that went too soon](bugs/parents-log-went-before-the-list.md) and [a removed node that returned](bugs/removed-node-returns-with-a-parent.md).
-None was in the model's rules. It takes the log and the store's list as one disk, and removes no nodes. The last two came late, so search longer before turning the setting on.
+None was in the model's rules. It takes the log and the store's list as one disk, and removes no nodes. Three came late, so search longer before turning the setting on.
 
 ## What is left
 
@@ -75,3 +75,4 @@ None was in the model's rules. It takes the log and the store's list as one disk
 4. Four of the model's rules have no planted bug: `END_IN_OWN_TERM`, `STORE_ALL_CHILDREN`, `NOTHING_BESIDE_BASE` and `RECOVER_KEEPS_PARTITIONS`.
 5. No real cluster of 24 nodes has grown this way.
 6. Exploration draws no regrouping beside an overload, whose seeds expect no reconfiguration. When it did, two of them took 4 and 16 s to settle.
+7. In seed 202701344484 an archive stands still for 17 s. It draws regroupings, and was not traced.

@@ -89,6 +89,11 @@ final class RegroupedStates implements Regrouper {
         node.partition(number).startEmpty();
       }
     }
+    // Parents that had no rows hold their partitions only now, and an empty state would hide them.
+    streams.stream()
+        .map(Config::partition)
+        .filter(number -> !remnantsOf(number).isEmpty())
+        .forEach(this::dropIfBlank);
     streams.stream()
         .filter(config -> config.origin() != null)
         .filter(config -> baseOf(config).isIn(logs.partition(config.partition())))
