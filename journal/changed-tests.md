@@ -742,6 +742,7 @@ Judged by reading the differences since f0b6ed9af, by one that wrote none of the
 | `TokenConsumers` lets an early event come twice where streams were regrouped | **Looser only in new seeds.** Delivery is at least once, and the count may not grow after the first five seconds. |
 | `StoreHistoryTest` lets a call end unanswered once damage is told | **Slightly looser, and right.** Damage without a flipped bit still fails. All histories now take rare branches, so seeds 1 to 24 are other histories than before. |
 | `ShelvedStateTest.theCopyTakesThePlace…` moved to level 2 | **Narrower, and mended.** Level 3, whose copies differ, was left out. It now runs there too, with three nodes. |
+| The emulator's searches of disks for erased bytes are unchanged, though stores and backups now compress | **Blind to compressed blocks.** `EraseTest` had the same gap, and now searches every zstd frame of real files. |
 | The upgrade scripts' nodes start with `--skip-state-check` | **As strict for what they test,** the check of each write. They no longer run the default start, which `CheckServiceTest` covers. |
 
 ### As strict, or stricter
@@ -752,6 +753,7 @@ Judged by reading the differences since f0b6ed9af, by one that wrote none of the
 | `SharedLogTest.oneThatKeepsAll…` demands no trim | **Stricter.** |
 | `StandInsInTurnTest.alsoIfTheLastNodeIsShortOfRoom` writes until one is refused | **Stricter about loss:** the mark is gone and the checkers stay on. Writes may now be refused, which is the fix, and a new test demands that they go on afterwards. |
 | Marks are gone from `ConsumersAfterARecoveryTest` and `BalanceByWaitTest.norAtTheirPeak`, and two scripts from `checks/bugs/open`. `LargeReplicaTest`'s mark names less. | **Stricter.** |
+| `OpenSeedsTest.anOverloadBesideAPowerLoss…` loses its mark. `ReplicaTest`'s stub answers one more method. | **Stricter, and as strict.** No assertion changed. |
 | `PlacementTest` loses `twoHotPartitionsStopSharingAPrimary` and one demand for even primaries | **As strict.** `LoadBalanceTest` and `BalanceByWaitTest.aGrownFleetEvensOutItsPrimaries` demand the same of emulated nodes, with the same 10%. |
 | The rest of `LoadBalanceTest` has calls of 10 ms at a tenth of the rates | **As strict,** with limits scaled alike. The lone hot partition takes 90% of its node, so one that overloads its node is left to the floods above. |
 | `BalanceByWaitTest.hotKeys…` has no run without the rule | **As strict,** but it no longer shows that the keys begin on one node. |
@@ -763,4 +765,4 @@ Judged by reading the differences since f0b6ed9af, by one that wrote none of the
 | `ArchiveCheck` counts a stream's entry once it is committed and applied. `SavedState` skips the request ids of a state at index 0. | **Right.** Rows are still compared. |
 | `OperatedStreamsTest.readersOfLogsAreRefused` is gone. `IdleOptionsTest` no longer refuses `s3://`. | **Right.** Both are features now, with tests of their own. |
 | `checks/planted/run` lets a bug name its first seed | **As strict.** The number of seeds stays. |
-| `MovingDataTest`, `ArchiveTest`, the stories of two regions, `HotKeyTest`, `TracedPositionTest`, `FailoverWarmUpTest`, `ReleasedMessagesTest`, `MergeRuleTest`, `BlocksReadTest`, `EraseTest` | **As strict.** Signatures change, helpers are shared, and cases are added. |
+| `MovingDataTest`, `ArchiveTest`, the stories of two regions, `HotKeyTest`, `TracedPositionTest`, `FailoverWarmUpTest`, `ReleasedMessagesTest`, `MergeRuleTest`, `BlocksReadTest` | **As strict.** Signatures change, helpers are shared, and cases are added. |
