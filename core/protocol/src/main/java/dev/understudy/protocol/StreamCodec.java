@@ -19,7 +19,7 @@ final class StreamCodec implements Codec<Config.OfStream> {
   public void encode(Config.OfStream stream, Encoder out) {
     put(stream.partitions(), out);
     Regrouping origin = stream.origin();
-    out.putSigned(stream.born()).putVar(origin == null ? 0 : origin.children().size());
+    out.putSigned(stream.born()).putVar(origin == null ? 0 : 1 + origin.children().size());
     if (origin != null) {
       for (Regrouping.Child child : origin.children()) {
         put(child.partitions(), out.putVar(child.number()));
@@ -33,15 +33,14 @@ final class StreamCodec implements Codec<Config.OfStream> {
     PartitionRanges partitions = ranges(in);
     long born = in.getSigned();
     List<Regrouping.Child> children = new ArrayList<>();
-    for (int left = in.getCount(); left > 0; left--) {
+    int count = in.getCount() - 1;
+    for (int left = count; left > 0; left--) {
       int number = in.getVarInt();
       PartitionRanges its = ranges(in);
       children.add(new Regrouping.Child(number, its.equals(partitions) ? partitions : its));
     }
     return new Config.OfStream(
-        partitions,
-        born,
-        children.isEmpty() ? null : ORIGIN.decode(in).withChildren(List.copyOf(children)));
+        partitions, born, count < 0 ? null : ORIGIN.decode(in).withChildren(List.copyOf(children)));
   }
 
   private static void put(PartitionRanges partitions, Encoder out) {
