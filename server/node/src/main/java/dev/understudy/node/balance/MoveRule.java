@@ -19,6 +19,7 @@ record MoveRule(Giver giver, Load to) {
 
   private static final double MARGIN_SHARE = 0.25;
 
+  private static final double BUSY_MARGIN_MILLIS = 50;
   private static final double PEAK_MARGIN_MILLIS = 150;
 
   /** Chance leaves a node at its peak no less load than this, nor less of another's work. */
@@ -66,10 +67,12 @@ record MoveRule(Giver giver, Load to) {
     // A hot partition takes its queue along, so it moves only away from other work.
     double there =
         waitMillis(to, cost(workMicros)) + share(workMicros) * millis(giver.load.queueMicros());
-    double margin =
-        (mayBothBeAtTheirPeak() ? PEAK_MARGIN_MILLIS : MARGIN_MILLIS)
+    double margin = MARGIN_MILLIS
             + MARGIN_SHARE * Math.min(here, there);
-    return hasRoom(workMicros) || isWorthATry(workMicros) ? here - there - margin : -margin;
+    double beyondChance = here - waitMillis(to, 0) - leastMarginMillis();
+    return hasRoom(workMicros) || isWorthATry(workMicros)
+        ? Math.min(here - there - margin, beyondChance)
+        : -margin;
   }
 
   /**
@@ -94,14 +97,15 @@ record MoveRule(Giver giver, Load to) {
   }
 
   /**
-   * Callers that wait for their answers pile up at whichever node is a little slower just then, and
-   * leave the others partly idle.
+   * A busy node's queue may mean nothing. Timers and messages keep it at some length on purpose.
+   * And callers that wait for their answers pile up at whichever node is a little slower just then,
+   * and leave the others partly idle.
    */
-  private boolean mayBothBeAtTheirPeak() {
-    return !giver.losesTime
-        && load(giver.load) > EASY_LOAD
-        && load(to) > STARVED_LOAD
-        && workAfter(0) > STARVED_WORK;
+  private double leastMarginMillis() {
+    if (giver.losesTime || load(giver.load) <= EASY_LOAD) {
+      return MARGIN_MILLIS;
+    }
+    return load(to) > STARVED_LOAD && workAfter(0) > STARVED_WORK ? PEAK_MARGIN_MILLIS : BUSY_MARGIN_MILLIS;
   }
 
   /** On a fleet of noisy machines, no peer may ever look well. */

@@ -20,6 +20,9 @@ final class OverloadDraw {
   /** With so many, every node leads about as much. */
   private static final int EVEN_PARTITIONS = 60;
 
+  /** A primary may leave once and return once, and a handover is two changes. */
+  private static final int MOST_CHANGES = 4;
+
   static boolean isFor(long seed) {
     return seed % 100 >= 95;
   }
@@ -66,9 +69,7 @@ final class OverloadDraw {
     Scenario drawn =
         StreamDraw.addTo(Scenario.parse(faulty ? toml + fault(dice, millis) : toml), seed);
 
-    boolean hasLaterCalls =
-        drawn.bursts().get(0).users() == drawn.workload().users() && dice.oneIn(4);
-    if (hasLaterCalls) {
+    if (drawn.bursts().get(0).users() == drawn.workload().users() && dice.oneIn(4)) {
       drawn =
           ScenarioDraw.withAllFeatures(drawn)
               .with(
@@ -81,9 +82,8 @@ final class OverloadDraw {
       return drawn;
     }
     // No member is ever given up, but primaries may leave a node that has more than its share.
-    // One node may well finish its timers and messages long before the others.
     drawn = drawn.withLimit("under_replicated_s", 0);
-    return isEven(drawn) && !hasLaterCalls ? drawn.withLimit("reconfigurations", 0) : drawn;
+    return drawn.withLimit("reconfigurations", isEven(drawn) ? 0 : MOST_CHANGES * drawn.fleet().partitions());
   }
 
   private static boolean isEven(Scenario drawn) {
