@@ -220,6 +220,16 @@ TMPDIR=/dev/shm taskset -c 0-15 checks/bench/waits/run roll zone+noise --warmup 
 | `hot`, p99 | | **39**; 18; 14 | Twice `even` |
 | `costly`, p99 | | **3,457; 864; 108** | Twice `even` |
 
+Later, with lagging backups left out and the margins for busy nodes, each shape ran once:
+
+| Shape | `zone+noise` | `roll` |
+|---|---|---|
+| As above | 167 / 483 | 30 / 98 |
+| `--nodes 12 --zipf 0.9` | 237 / **614** | 30 / **258** |
+| `--noise every_s=1.5,longest_ms=200,most_lost=0.7` | 218 / 516 | 28 / **238** |
+
+**At a closed loop's peak, real nodes still move roles now and then,** which fails the scenarios that expect none. On nodes of two cores, `cost-per-write.toml` made 0, 0 and 8 reconfigurations, and `many-users.toml` 21. Those givers' waits of 36 to 80 ms were under the margin of 150, so they must have counted as held up. What made their ticks late was not traced. With streams `many-users.toml` made 131 and 1,462, mostly of backups that were left out.
+
 ### What failed
 
 | Tried | What showed |
@@ -228,6 +238,7 @@ TMPDIR=/dev/shm taskset -c 0-15 checks/bench/waits/run roll zone+noise --warmup 
 | A receiver's queue of a quarter or an eighth of the giver's | As an overload begins, equal nodes estimate 2.5 and 25 s. So that try now waits until the giver has been stuck for 1.5 s. |
 | Shedding three or ten times as fast | For an emulated node that is flat out, the longest wait went from 589 ms to 681 and 692. At a third of the pace it was 384, but the node took 15 s to recover. |
 | Evening out while the receiver still caught up elsewhere | Writes that waited for that catch-up took 2.4 s in place of 1.9. |
+| A margin of 50 ms for every busy node | Two keys that were hot with reads stayed on one node. Only writes are timed, so it showed no queue at all. |
 | Deleting all of `PrimaryMoves` | The first layout uses it, and a manager that replays its log must get the same layout. That part stays as `FirstPrimaries`, and a test pins its choices. |
 
 ### What stands in the way

@@ -44,7 +44,7 @@ final class Gifts {
   private final ReplicaHost host;
   private final Map<Integer, Receiver> peers;
   private final Map<Integer, Long> askedNanos = new HashMap<>();
-  private MoveRule.Giver giver = new MoveRule.Giver(new Load(0, 0, 0, 0), 0, false, false);
+  private MoveRule.Giver giver = new MoveRule.Giver(new Load(0, 0, 0, 0), 0, false, false, false);
   private long longSinceNanos;
 
   Gifts(ReplicaHost host, Map<Integer, Receiver> peers) {
@@ -61,7 +61,7 @@ final class Gifts {
     longSinceNanos = own.queueMicros() < LONG_QUEUE_MICROS ? now : longSinceNanos;
     giver =
         new MoveRule.Giver(
-            own, sum / Math.max(1, peers.size()), now - longSinceNanos >= STUCK_NANOS, losesTime);
+            own, sum / Math.max(1, peers.size()), now - longSinceNanos >= STUCK_NANOS, losesTime, host.work.hasLaterCalls());
   }
 
   /** What a share of 1 stands for. */

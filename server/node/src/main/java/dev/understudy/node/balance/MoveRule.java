@@ -19,7 +19,7 @@ record MoveRule(Giver giver, Load to) {
 
   private static final double MARGIN_SHARE = 0.25;
 
-  private static final double BUSY_MARGIN_MILLIS = 50;
+  private static final double LATER_CALLS_MARGIN_MILLIS = 50;
   private static final double PEAK_MARGIN_MILLIS = 150;
 
   /** Chance leaves a node at its peak no less load than this, nor less of another's work. */
@@ -54,7 +54,7 @@ record MoveRule(Giver giver, Load to) {
    * @param isStuck whether its queue has stayed very long
    * @param losesTime whether its loop is held up, or its peers do without it
    */
-  record Giver(Load load, long usualWorkMicros, boolean isStuck, boolean losesTime) {
+  record Giver(Load load, long usualWorkMicros, boolean isStuck, boolean losesTime, boolean hasLaterCalls) {
     /** A node that leads little is busy as a backup, and that stays with it. */
     long fullWorkMicros() {
       return Math.max(1, Math.max(load.workMicros(), usualWorkMicros));
@@ -81,7 +81,7 @@ record MoveRule(Giver giver, Load to) {
    */
   boolean mayEven(long workMicros) {
     double after = load(to) + cost(workMicros);
-    return new MoveRule(new Giver(to, giver.usualWorkMicros, false, true), giver.load).gainMillis(0)
+    return new MoveRule(new Giver(to, giver.usualWorkMicros, false, true, false), giver.load).gainMillis(0)
             < 0
         && to.queueMicros() < SHORT_QUEUE_MICROS
         && (after <= EASY_LOAD
@@ -105,7 +105,10 @@ record MoveRule(Giver giver, Load to) {
     if (giver.losesTime || load(giver.load) <= EASY_LOAD) {
       return MARGIN_MILLIS;
     }
-    return load(to) > STARVED_LOAD && workAfter(0) > STARVED_WORK ? PEAK_MARGIN_MILLIS : BUSY_MARGIN_MILLIS;
+    if (load(to) > STARVED_LOAD && workAfter(0) > STARVED_WORK) {
+ return PEAK_MARGIN_MILLIS;
+}
+ return giver.hasLaterCalls ? LATER_CALLS_MARGIN_MILLIS : MARGIN_MILLIS;
   }
 
   /** On a fleet of noisy machines, no peer may ever look well. */

@@ -15,6 +15,7 @@ public final class WorkMeter {
 
   private final NodeClock clock;
   private final Sum all = new Sum();
+  private long laterCallsUntilNanos;
 
   /** Work that counts for less as it ages. */
   public static final class Sum {
@@ -34,6 +35,16 @@ public final class WorkMeter {
 
   public void onCall(Primary primary) {
     add(primary, CALL_NANOS);
+  }
+
+  /** Of a timer, a message or the like. */
+  public void onLaterCall(Primary primary) {
+    onCall(primary);
+    laterCallsUntilNanos = clock.turnNanos() + 4 * PERIOD_NANOS;
+  }
+
+  public boolean hasLaterCalls() {
+    return clock.turnNanos() < laterCallsUntilNanos;
   }
 
   public void add(Primary primary, long nanos) {
