@@ -61,7 +61,11 @@ final class Gifts {
     longSinceNanos = own.queueMicros() < LONG_QUEUE_MICROS ? now : longSinceNanos;
     giver =
         new MoveRule.Giver(
-            own, sum / Math.max(1, peers.size()), now - longSinceNanos >= STUCK_NANOS, losesTime, host.work.hasLaterCalls());
+            own,
+            sum / Math.max(1, peers.size()),
+            now - longSinceNanos >= STUCK_NANOS,
+            losesTime,
+            host.work.hasLaterCalls());
   }
 
   /** What a share of 1 stands for. */

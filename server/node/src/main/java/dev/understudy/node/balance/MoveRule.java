@@ -54,7 +54,8 @@ record MoveRule(Giver giver, Load to) {
    * @param isStuck whether its queue has stayed very long
    * @param losesTime whether its loop is held up, or its peers do without it
    */
-  record Giver(Load load, long usualWorkMicros, boolean isStuck, boolean losesTime, boolean hasLaterCalls) {
+  record Giver(
+      Load load, long usualWorkMicros, boolean isStuck, boolean losesTime, boolean hasLaterCalls) {
     /** A node that leads little is busy as a backup, and that stays with it. */
     long fullWorkMicros() {
       return Math.max(1, Math.max(load.workMicros(), usualWorkMicros));
@@ -67,8 +68,7 @@ record MoveRule(Giver giver, Load to) {
     // A hot partition takes its queue along, so it moves only away from other work.
     double there =
         waitMillis(to, cost(workMicros)) + share(workMicros) * millis(giver.load.queueMicros());
-    double margin = MARGIN_MILLIS
-            + MARGIN_SHARE * Math.min(here, there);
+    double margin = MARGIN_MILLIS + MARGIN_SHARE * Math.min(here, there);
     double beyondChance = here - waitMillis(to, 0) - leastMarginMillis();
     return hasRoom(workMicros) || isWorthATry(workMicros)
         ? Math.min(here - there - margin, beyondChance)
@@ -81,7 +81,8 @@ record MoveRule(Giver giver, Load to) {
    */
   boolean mayEven(long workMicros) {
     double after = load(to) + cost(workMicros);
-    return new MoveRule(new Giver(to, giver.usualWorkMicros, false, true, false), giver.load).gainMillis(0)
+    return new MoveRule(new Giver(to, giver.usualWorkMicros, false, true, false), giver.load)
+                .gainMillis(0)
             < 0
         && to.queueMicros() < SHORT_QUEUE_MICROS
         && (after <= EASY_LOAD
@@ -106,9 +107,9 @@ record MoveRule(Giver giver, Load to) {
       return MARGIN_MILLIS;
     }
     if (load(to) > STARVED_LOAD && workAfter(0) > STARVED_WORK) {
- return PEAK_MARGIN_MILLIS;
-}
- return giver.hasLaterCalls ? LATER_CALLS_MARGIN_MILLIS : MARGIN_MILLIS;
+      return PEAK_MARGIN_MILLIS;
+    }
+    return giver.hasLaterCalls ? LATER_CALLS_MARGIN_MILLIS : MARGIN_MILLIS;
   }
 
   /** On a fleet of noisy machines, no peer may ever look well. */

@@ -83,7 +83,8 @@ final class OverloadDraw {
     }
     // No member is ever given up, but primaries may leave a node that has more than its share.
     drawn = drawn.withLimit("under_replicated_s", 0);
-    return drawn.withLimit("reconfigurations", isEven(drawn) ? 0 : MOST_CHANGES * drawn.fleet().partitions());
+    return drawn.withLimit(
+        "reconfigurations", isEven(drawn) ? 0 : MOST_CHANGES * drawn.fleet().partitions());
   }
 
   private static boolean isEven(Scenario drawn) {
