@@ -731,8 +731,8 @@ Judged by reading the differences since f0b6ed9af, by one that wrote none of the
 
 | Change | Verdict |
 |---|---|
-| The saved floods of one key (198, 4200300697, 4200300698) demand `under_replicated_s = 0` in place of `reconfigurations = 0` | **Looser, and changed after they failed.** Moving other partitions off a flooded node is now wanted, and no member may be given up. But nothing bounds the moves: the runs make 4, 116 and 156, where the flooded node's share of the primaries is 3, 60 and 75. |
-| `OverloadDraw` forbids reconfigurations only under even load on 60 or more lone partitions, with no timers or messages | **Looser.** Exploration no longer sees roles that flap in the other overloads. The saved overloads with timers and messages keep the old limit. |
+| The saved floods of one key (198, 4200300697, 4200300698) demand `under_replicated_s = 0` in place of `reconfigurations = 0` | **Looser, and changed after they failed.** Moving other partitions off a flooded node is now wanted, and no member may be given up. At first nothing bounded the moves, and the runs made 4, 116 and 156 changes. Now each primary of that node may leave and return once: 12, 240 and 300 changes. |
+| `OverloadDraw` forbids reconfigurations only under even load on 60 or more lone partitions | **Looser.** The other overloads, and all with streams, allow four for each partition. Even ones with timers and messages had lost their limit too, and have it back. |
 | `SaturationTest`'s two machines that kept their roles may now hand primaries over | **Looser about roles, and a real trade.** They must stay members and regain their share. The first gains limits on waits, which it had none of, but its longest wait rose from 208 ms to 490–830 ms and the limit is 1 s. |
 | `SlowMachineTest`'s slow node may regain primaries in a lull | **Looser.** Load that returned used to meet no slow primary. A new test gives it the 1 s of the first slowness. |
 | `LoadBalanceTest.aPassingSkewMovesNothing` became two tests | **Looser, as the rule is.** A skew of 45 s moved nothing. Now one of 20 s copies nothing, and one that keeps no call waiting moves nothing. |
