@@ -671,9 +671,15 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
 
   @Override
   public void install(LiveState copied, Position position) {
+    boolean isOutranked = shelved && durable != null && durable.index() >= position.index();
     close();
     live = copied;
     durable = position;
+    if (isOutranked) {
+      // A start would prefer the shelved state, which is of a history that was given up.
+      node.engine.eraseRivalsOf(partition, position);
+      finishErasing(() -> {});
+    }
     copied.checkpoint();
   }
 

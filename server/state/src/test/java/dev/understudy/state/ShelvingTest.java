@@ -54,6 +54,25 @@ class ShelvingTest {
 
   @ParameterizedTest
   @EnumSource
+  void aCopyReplacesAShelvedStateThatHadComeFurther(Kind kind) {
+    World world = new World(1);
+    StateRig source = new StateRig(world, kind);
+    StateRig rig = new StateRig(world, kind);
+    int copied = OLD_END / 2;
+    source.add(0, copied);
+    rig.add(0, OLD_END);
+    rig.checkpoint(0);
+    PartitionState state = rig.states.partition(0);
+    state.shelve(copied, 1);
+    state.copy(copied, () -> List.of(source.machine.address()), false);
+    world.await(() -> state.exists() && !state.isErasing(), StateRig.LIMIT);
+    rig.restart();
+
+    assertEquals(copied, rig.states.partition(0).appliedIndex());
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void aCopyGivenUpAtItsVeryEndHasLeftTheDiskBeforeTheNextWrite(Kind kind) {
     int givenUp = 0;
     for (int seed = 0; seed < 100; seed++) {

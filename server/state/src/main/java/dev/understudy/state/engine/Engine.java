@@ -39,6 +39,12 @@ public interface Engine {
   /** Deletes a partition's stored state, which is not attached. A crash may bring it back. */
   void erase(int partition);
 
+  /**
+   * Deletes the stored states that a start might take in place of the copy just imported. A crash
+   * may bring them back. There are none if an import replaces what is stored.
+   */
+  default void eraseRivalsOf(int partition, Position copy) {}
+
   /** Makes durable the deletion of every state and import so far. */
   void syncErasures(Completion done);
 

@@ -233,6 +233,25 @@ final class CheckpointFiles {
     }
   }
 
+  /** Makes the checkpoint just saved there current, and removes all that a start might prefer. */
+  void eraseRivalsOf(int partition, Position position) {
+    List<Checkpoint> all = List.copyOf(known.getOrDefault(partition, List.of()));
+    if (!current(partition).position.equals(position)) {
+      all.stream()
+          .filter(each -> each.position.equals(position) && each.pack != null)
+          .findFirst()
+          .orElseThrow()
+          .setCurrent(true);
+    }
+    for (Checkpoint checkpoint : all) {
+      if (checkpoint.position.index() >= position.index()
+          && !checkpoint.position.equals(position)) {
+        forget(checkpoint);
+        erase(checkpoint);
+      }
+    }
+  }
+
   /** Stops the checkpoints of one position that are being written, and leaves the others. */
   void eraseUnsaved(int partition, Position position) {
     for (Checkpoint checkpoint : List.copyOf(known.getOrDefault(partition, List.of()))) {

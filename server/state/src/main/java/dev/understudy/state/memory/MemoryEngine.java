@@ -84,6 +84,11 @@ public final class MemoryEngine implements Engine {
   }
 
   @Override
+  public void eraseRivalsOf(int partition, Position copy) {
+    files.eraseRivalsOf(partition, copy);
+  }
+
+  @Override
   public void syncErasures(Completion done) {
     files.packs.syncRemovals(done);
   }
