@@ -55,10 +55,11 @@ final class Holder {
 
   /**
    * A node leads few only while it is cold, slow or hot. So successors share a failed node's
-   * primaries in proportion to what each has shown that it can carry.
+   * primaries in proportion to what each has shown that it can carry. Leading one fewer shows
+   * little, so each counts as if it had carried one more.
    */
   private double growthWithOneMore() {
-    return (primaries - carried + 1) / (carried + 0.25);
+    return (primaries - carried + 1) / (carried + 1.0);
   }
 
   /** See {@link Crowding}. */
