@@ -766,3 +766,7 @@ Judged by reading the differences since f0b6ed9af, by one that wrote none of the
 | `OperatedStreamsTest.readersOfLogsAreRefused` is gone. `IdleOptionsTest` no longer refuses `s3://`. | **Right.** Both are features now, with tests of their own. |
 | `checks/planted/run` lets a bug name its first seed | **As strict.** The number of seeds stays. |
 | `MovingDataTest`, `ArchiveTest`, the stories of two regions, `HotKeyTest`, `TracedPositionTest`, `FailoverWarmUpTest`, `ReleasedMessagesTest`, `MergeRuleTest`, `BlocksReadTest` | **As strict.** Signatures change, helpers are shared, and cases are added. |
+
+## The wait for a steady status
+
+`TwoRegions.steadyStatus` withholds the rare branch "streams are regrouped for no reason" while it waits, since it [demanded quiet of a disturbance that never ends](bugs/waiting-for-quiet-under-forced-regroupings.md). Its 20 tries of three seconds, the seeds and the assertions stay, and any change that the cluster makes of its own accord still fails it. The branch is still drawn for, so a world that does not take it runs as before. No forced regrouping begins during the wait any more; they go on before and after it.

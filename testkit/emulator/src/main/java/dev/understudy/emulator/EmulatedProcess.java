@@ -293,7 +293,8 @@ final class EmulatedProcess implements Environment {
     }
     long draw = SeededRandom.mix(machine.world.seed(), branch.hashCode());
     int rarity = RARITIES[Math.floorMod(draw, RARITIES.length)];
-    boolean taken = rarity > 0 && machine.random.nextInt(rarity) == 0;
+    boolean isDrawn = rarity > 0 && machine.random.nextInt(rarity) == 0;
+    boolean taken = isDrawn && !machine.world.withheldBranches.contains(branch);
     machine.shard.coverage.count(branch, taken ? 1 : 0);
     return taken;
   }

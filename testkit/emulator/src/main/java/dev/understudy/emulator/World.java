@@ -7,8 +7,10 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,7 @@ public final class World implements AutoCloseable {
   @Nullable Breakpoint breakpoint;
   boolean tracing;
   boolean takesRareBranches;
+  final Set<String> withheldBranches = new HashSet<>();
 
   private final long seed;
   private final Shard[] shards;
@@ -101,6 +104,12 @@ public final class World implements AutoCloseable {
   /** Lets {@link Environment#rarely} come true, for branches and at rates drawn from the seed. */
   public void takeRareBranches(boolean take) {
     takesRareBranches = take;
+  }
+
+  /** Keeps one rare branch from being taken, until the result is run. It is still drawn for. */
+  public Runnable withholdRareBranch(String branch) {
+    withheldBranches.add(branch);
+    return () -> withheldBranches.remove(branch);
   }
 
   /** Silently loses all traffic between two sets of machines, until the result is run. */

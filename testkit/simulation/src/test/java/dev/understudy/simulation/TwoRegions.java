@@ -149,13 +149,18 @@ final class TwoRegions implements Monitor, AutoCloseable {
       }
     }
 
-    /** Sums over partitions leave out those that are changing their primary. */
+    /**
+     * Sums over partitions leave out those that are changing their primary. The emulator's own
+     * regroupings never end, so they pause meanwhile. Those that the managers want go on.
+     */
     OperatorMessage.Status steadyStatus() {
+      Runnable resume = world.withholdRareBranch("manager: streams are regrouped for no reason");
       for (int tries = 0; tries < 20; tries++) {
         long before = status().reconfigurations();
         run(ofSeconds(3));
         OperatorMessage.Status status = status();
         if (status.reconfigurations() == before) {
+          resume.run();
           return status;
         }
       }
