@@ -770,3 +770,5 @@ Judged by reading the differences since f0b6ed9af, by one that wrote none of the
 ## The wait for a steady status
 
 `TwoRegions.steadyStatus` withholds the rare branch "streams are regrouped for no reason" while it waits, since it [demanded quiet of a disturbance that never ends](bugs/waiting-for-quiet-under-forced-regroupings.md). Its 20 tries of three seconds, the seeds and the assertions stay, and any change that the cluster makes of its own accord still fails it. The branch is still drawn for, so a world that does not take it runs as before. No forced regrouping begins during the wait any more; they go on before and after it.
+
+A second reader judged it as strict for the product: only a disturbance of the emulator's own is held back, and only during that wait.
