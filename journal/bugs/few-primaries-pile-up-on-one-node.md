@@ -4,7 +4,7 @@
 
 **Cause.** Successors share primaries in proportion to what each has carried, and a node that had carried none counted as a quarter. So one that had led a single partition got all three, was overloaded, was given up as silent, and passed all three on.
 
-**Fix.** Each node counts as if it had carried one more. With dozens of primaries on a node that changes little.
+**Fix.** Where an even share is at most three, each node counts as if it had carried one more. Doing so at every size gave a relieved slow node a primary in a failover, which `SlowMachineTest` caught.
 
 | Longest wait in s, on seeds 1 to 8 | |
 |---|---|

@@ -30,6 +30,9 @@ final class Holder {
   /** How many it led a moment ago, up to an even share. */
   int carried;
 
+  /** What it is presumed to be able to carry beyond that. */
+  double presumed = 0.25;
+
   /** What the calls that it leads take, in microseconds a second. */
   double load;
 
@@ -55,11 +58,10 @@ final class Holder {
 
   /**
    * A node leads few only while it is cold, slow or hot. So successors share a failed node's
-   * primaries in proportion to what each has shown that it can carry. Leading one fewer shows
-   * little, so each counts as if it had carried one more.
+   * primaries in proportion to what each has shown that it can carry.
    */
   private double growthWithOneMore() {
-    return (primaries - carried + 1) / (carried + 1.0);
+    return (primaries - carried + 1) / (carried + presumed);
   }
 
   /** See {@link Crowding}. */

@@ -29,6 +29,8 @@ public final class Placement {
     DRAINING
   }
 
+  private static final int FEW_PRIMARIES = 3;
+
   private final Holdings holdings;
   private final HolderChoice choice;
   private final LoadMoves loadMoves;
@@ -95,7 +97,11 @@ public final class Placement {
   /** Takes what each node leads now as what it has shown that it can carry. */
   public void noteWhatEachCarries() {
     int even = holdings.partitions() / Math.max(1, holdings.racks.nodes());
-    holdings.nodes().forEach(node -> node.carried = Math.min(node.primaries, even));
+    for (Holder node : holdings.nodes()) {
+      node.carried = Math.min(node.primaries, even);
+      // Where each has only a few, a healthy node too may lead none.
+      node.presumed = even <= FEW_PRIMARIES ? 1 : 0.25;
+    }
   }
 
   /** Takes what a node last said of its disk, which is null if that does not tell its space. */
