@@ -84,7 +84,8 @@ public final class Tuning {
         usual.copiesPerNode(),
         usual.copiesPerRack(),
         usual.rebalance(),
-        settings.count("regroup", usual.streamsPerLoop()));
+        // Whoever chooses a number of streams, or none, keeps it.
+        settings.count("regroup", settings.count("streams", -1) < 0 ? usual.streamsPerLoop() : 0));
   }
 
   public static ClusterPlan plan(
