@@ -8,9 +8,11 @@ package dev.understudy.log;
  * @param tailBytes checkpointed entries stay at least until this much has been logged after them
  * @param replayBytes beyond this size the log asks for the checkpoints that are worth their cost
  * @param limitBytes near this size it asks for all that it needs, which bounds the replay after a
- *     restart; beyond it, entries are no longer kept for absent members
+ *     restart; beyond it, entries are kept for absent members only as the last size allows
  * @param cacheBytes the weight of the durable entries that may stay in memory
  * @param ageNanos how long an entry's bytes may stay on the disk, however little is logged
+ * @param indexBytes the log may outgrow its limit on a large disk, while its index takes less of
+ *     the heap than this. With 0 it never does.
  */
 public record LogSettings(
     int segmentBytes,
@@ -18,11 +20,12 @@ public record LogSettings(
     long replayBytes,
     long limitBytes,
     long cacheBytes,
-    long ageNanos) {
+    long ageNanos,
+    long indexBytes) {
   private static final long DAY_NANOS = 86_400_000_000_000L;
 
   public static final LogSettings DEFAULTS =
-      new LogSettings(16 << 20, 64L << 20, 256L << 20, 1L << 30, 32L << 20);
+      new LogSettings(16 << 20, 64L << 20, 256L << 20, 1L << 30, 32L << 20, DAY_NANOS, 64L << 20);
 
   /** So small that a run of seconds rolls, trims, checkpoints and evicts. */
   public static final LogSettings TINY =
@@ -32,6 +35,17 @@ public record LogSettings(
   public LogSettings(
       int segmentBytes, long tailBytes, long replayBytes, long limitBytes, long cacheBytes) {
     this(segmentBytes, tailBytes, replayBytes, limitBytes, cacheBytes, DAY_NANOS);
+  }
+
+  /** With a limit that holds on any disk. */
+  public LogSettings(
+      int segmentBytes,
+      long tailBytes,
+      long replayBytes,
+      long limitBytes,
+      long cacheBytes,
+      long ageNanos) {
+    this(segmentBytes, tailBytes, replayBytes, limitBytes, cacheBytes, ageNanos, 0);
   }
 
   public LogSettings {

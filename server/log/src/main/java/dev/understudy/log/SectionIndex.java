@@ -52,6 +52,10 @@ final class SectionIndex {
     return bytes;
   }
 
+  long heapBytes() {
+    return 2L * Long.BYTES * size;
+  }
+
   long warm() {
     return lastPage[(start + 2 * size) & (lastPage.length - 1)];
   }

@@ -5,7 +5,9 @@ import dev.understudy.env.Timer;
 import dev.understudy.protocol.Entry;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,9 @@ final class Trimmer {
   /** Files that wait for reuse may take this share of the log's room on the disk, as a divisor. */
   private static final int RETIRED_SHARE = 8;
 
+  /** The same for what it keeps for others beyond its limit. A start reads all of that. */
+  private static final int KEPT_SHARE = 4;
+
   /** With more, reviews are rare and checkpoints small, so each review asks for a larger share. */
   private static final int MANY_PARTITIONS = 2048;
 
@@ -45,6 +50,12 @@ final class Trimmer {
 
   /** The log's share of the disk. */
   private long roomBytes = Long.MAX_VALUE;
+
+  /** The size beyond which it keeps nothing for others, unless the limit is higher. */
+  private long reachBytes;
+
+  /** What the partitions' indexes took of the heap, at the last survey. */
+  private long indexBytes;
 
   /** Whether the partitions that keep all took more than that, when it was last given. */
   private boolean keepsTooMuch;
@@ -89,6 +100,7 @@ final class Trimmer {
       log.all().forEach(partition -> partition.retainAfter(Long.MAX_VALUE));
       log.all().forEach(partition -> partition.holdForReaders(Long.MAX_VALUE, Long.MAX_VALUE));
       roomBytes = 0;
+      reachBytes = 0;
       log.segments.keepNoSurplus();
       // Writes are using up the room that the manifest needs.
       reviewAfter(0);
@@ -102,6 +114,7 @@ final class Trimmer {
 
   void limitTo(long bytes) {
     roomBytes = bytes;
+    reachBytes = bytes / KEPT_SHARE;
     keepsTooMuch = log.segments.liveBytes() > bytes && keptBytes() > bytes;
     settings = given.within(bytes);
     log.segments.limitRetiredTo(bytes / RETIRED_SHARE);
@@ -181,7 +194,11 @@ final class Trimmer {
   }
 
   private boolean isOverLimit() {
-    return log.segments.liveBytes() > settings.limitBytes() || isOldestExpired();
+    return log.segments.liveBytes() > mostBytes() || isOldestExpired();
+  }
+
+  private long mostBytes() {
+    return Math.max(settings.limitBytes(), indexBytes < given.indexBytes() ? reachBytes : 0);
   }
 
   private boolean isOldestExpired() {
@@ -283,8 +300,12 @@ final class Trimmer {
             ? List.of(oldestEnd)
             : log.segments.endsBeforeTail(settings.tailBytes());
 
+    /** A restart must not replay more than the limit, however much is kept for others. */
+    private final long replayStart = log.segments.usedEnd() - settings.limitBytes();
+
     private final List<LoggedPartition> pinning = new ArrayList<>();
-    private final List<LoggedPartition> due = new ArrayList<>();
+    private final Set<LoggedPartition> due = new LinkedHashSet<>();
+    private long surveyedIndexBytes;
     private int lastUnneeded = ends.size() - 1;
     private int holders;
     private long neededBytes;
@@ -294,6 +315,12 @@ final class Trimmer {
         return;
       }
       holders++;
+      surveyedIndexBytes += partition.sections().heapBytes();
+      if (replayStart > oldestEnd
+          && !keepsNothingForOthers
+          && partition.sections().lastIndexBelow(replayStart) > partition.checkpointedIndex()) {
+        due.add(partition);
+      }
       if (pins(partition, oldestEnd)) {
         pinning.add(partition);
         neededBytes += bytesAfter(partition, floor(partition));
@@ -304,6 +331,7 @@ final class Trimmer {
     }
 
     void decide() {
+      indexBytes = surveyedIndexBytes;
       if (pinning.isEmpty()) {
         drop(ends.get(lastUnneeded));
       } else if (log.segments.liveBytes() <= settings.replayBytes() && !isOldestExpired()) {
@@ -354,7 +382,7 @@ final class Trimmer {
       long size = log.segments.liveBytes();
       boolean nearLimit = size > nearLimitBytes();
       // What is carried takes its room twice before the segment goes.
-      boolean farOver = size + neededBytes > settings.limitBytes() / 8 * 9;
+      boolean farOver = size + neededBytes > mostBytes() / 8 * 9;
       // Some partitions cannot checkpoint, such as those that wait for a copy. Carrying them is
       // worthwhile as long as it frees more than it writes, or a third as much once the disk is
       // short.
@@ -366,7 +394,9 @@ final class Trimmer {
           partition -> release(partition, nearLimit, asksBeforeCarrying),
           () ->
               askForCheckpoints(
-                  due, atOnce, nearLimit ? atOnce : asksInAStep(holders) - asksThisStep));
+                  new ArrayList<>(due),
+                  atOnce,
+                  nearLimit ? atOnce : asksInAStep(holders) - asksThisStep));
     }
 
     private void release(LoggedPartition partition, boolean nearLimit, int asksBeforeCarrying) {

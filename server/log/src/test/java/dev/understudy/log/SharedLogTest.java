@@ -139,6 +139,53 @@ class SharedLogTest {
   }
 
   @Test
+  void onALargeDiskTheyAreKeptBeyondTheLimitAndTheReplayStaysShort() {
+    Host roomy = hostOnALargeDisk(1 << 20);
+    for (int batch = 0; batch < 1000; batch++) {
+      loadWithCheckpoints(roomy);
+    }
+    assertEquals(0, roomy.partition(0).baseIndex());
+    assertTrue(roomy.log().sizeBytes() > 5 << 20, "only " + roomy.log().sizeBytes());
+    long unsaved = 50_000 - ((LoggedPartition) roomy.partition(0)).checkpointedIndex();
+    assertTrue(unsaved < 25_000, unsaved + " entries would be replayed");
+
+    for (int batch = 0; batch < 2000; batch++) {
+      loadWithCheckpoints(roomy);
+    }
+    assertTrue(roomy.partition(0).baseIndex() > 0);
+    assertTrue(roomy.log().sizeBytes() < 12 << 20, "grew to " + roomy.log().sizeBytes());
+  }
+
+  @Test
+  void theirIndexStaysWithinItsShareOfTheHeap() {
+    Host roomy = hostOnALargeDisk(8 << 10);
+    for (int batch = 0; batch < 1000; batch++) {
+      loadWithCheckpoints(roomy);
+    }
+    assertTrue(roomy.log().sizeBytes() < 4 << 20, "grew to " + roomy.log().sizeBytes());
+  }
+
+  private static Host hostOnALargeDisk(long indexBytes) {
+    LogSettings growing =
+        new LogSettings(
+            64 << 10, 128 << 10, 512 << 10, 2 << 20, 16 << 10, SMALL.ageNanos(), indexBytes);
+    Host roomy = new Host(1, growing).open();
+    roomy.partition(0).retainAfter(0);
+    roomy.log().fitBeside(120 << 20);
+    return roomy;
+  }
+
+  private static void loadWithCheckpoints(Host on) {
+    on.append(0, 50);
+    on.sync();
+    on.world.runFor(Duration.ofMillis(20));
+    if (!on.checkpointsWanted.isEmpty()) {
+      on.checkpointsWanted.clear();
+      on.partition(0).checkpointed(on.partition(0).lastIndex());
+    }
+  }
+
+  @Test
   void oneThatKeepsAllIsCarriedForwardEvenIfTheDiskHasNoRoom() {
     host.partition(1).keepAll(true);
     load(1, 10);

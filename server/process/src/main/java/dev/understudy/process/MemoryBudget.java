@@ -36,6 +36,7 @@ record MemoryBudget(long limitBytes, long heapBytes, int loops, int workers) {
   // As divisors of a loop's heap.
   private static final int ID_SHARE = 8;
   private static final int LOG_CACHE_SHARE = 16;
+  private static final int LOG_INDEX_SHARE = 16;
   private static final int WRITE_BACK_SHARE = 8;
 
   /** More would make a restart replay for long. */
@@ -104,7 +105,8 @@ record MemoryBudget(long limitBytes, long heapBytes, int loops, int workers) {
         log.replayBytes(),
         log.limitBytes(),
         Math.min(log.cacheBytes(), heapBytes / loops / LOG_CACHE_SHARE),
-        log.ageNanos());
+        log.ageNanos(),
+        log.indexBytes() == 0 ? 0 : heapBytes / loops / LOG_INDEX_SHARE);
   }
 
   /**

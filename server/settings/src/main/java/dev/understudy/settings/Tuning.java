@@ -41,7 +41,8 @@ public final class Tuning {
         replay,
         limit,
         Math.min(segment, usual.cacheBytes()),
-        settings.number("log_age", usual.ageNanos()));
+        settings.number("log_age", usual.ageNanos()),
+        settings.number("log_bytes", -1) < 0 ? usual.indexBytes() : 0);
   }
 
   public static StateSettings state(Settings settings) {
