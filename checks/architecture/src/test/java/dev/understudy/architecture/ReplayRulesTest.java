@@ -68,6 +68,9 @@ class ReplayRulesTest {
               .that()
               .doNotHaveFullyQualifiedName("dev.understudy.state.calls.CallingThread")
               .and()
+              // Only log lines and meters use it, and a service can read neither.
+              .doNotHaveFullyQualifiedName("dev.understudy.service.CallScope")
+              .and()
               // Its thread runs only while the loop waits, and ApplicationTest shows that a seed
               // replays.
               .doNotHaveFullyQualifiedName("dev.understudy.workload.load.Coroutine")

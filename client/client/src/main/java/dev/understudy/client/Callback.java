@@ -1,5 +1,8 @@
 package dev.understudy.client;
 
+import dev.understudy.protocol.TraceContext;
+import org.jspecify.annotations.Nullable;
+
 /** Takes the end of a call: once, on the client's loop, and never from inside the call. */
 @FunctionalInterface
 public interface Callback {
@@ -26,6 +29,11 @@ public interface Callback {
   /** If this is later than the making of the call, its time-out counts from here. */
   default long timeCountsFromNanos() {
     return Long.MIN_VALUE;
+  }
+
+  /** Null unless the call is sampled. */
+  default @Nullable TraceContext trace() {
+    return null;
   }
 
   /** Once this is false the call is not sent, or not again, and ends without an answer. */

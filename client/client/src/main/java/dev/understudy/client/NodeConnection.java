@@ -4,6 +4,7 @@ import dev.understudy.env.Address;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.ConnectionClock;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.TraceContext;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Levels;
@@ -171,6 +172,10 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
   void send(Call call, boolean relayed, long now) {
     if (call.command.length >= Upload.LARGE_BYTES) {
       upload.onSent(call.command.length, now);
+    }
+    TraceContext trace = call.callback.trace();
+    if (trace != null && Math.max(builtLevel, links.enabledLevel()) >= Levels.THIRD) {
+      send(new CallMessage.Traced(trace));
     }
     send(call.request(relayed, clock.millisAt(call.deadlineNanos)));
   }

@@ -68,6 +68,11 @@ final class NodeConnections {
     this.listener = listener;
   }
 
+  /** Every node has a build of this level, even one that has yet to greet. */
+  int enabledLevel() {
+    return switchboard.heardLevel();
+  }
+
   /** The link to a node, or null if there is no such node or every allowed link is busy. */
   @Nullable NodeConnection to(int node) {
     NodeConnection link = leastRecentFirst.get(node);

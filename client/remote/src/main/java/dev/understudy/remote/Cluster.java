@@ -13,6 +13,7 @@ import dev.understudy.service.schema.Schema;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,6 +101,15 @@ public final class Cluster implements AutoCloseable {
    */
   public void spinFor(Duration time) {
     connection.spinFor(time);
+  }
+
+  /**
+   * Makes each sampled call a part of its caller's trace. The supplier is asked on the thread that
+   * makes a call, and gives that thread's W3C {@code traceparent}, or null if it has none. A call
+   * for which it gives any other text throws {@link IllegalArgumentException}, and is not sent.
+   */
+  public void traceWith(Supplier<@Nullable String> traceparent) {
+    connection.traceWith(traceparent);
   }
 
   /** Ends the open calls with {@link CallFailedException}, and stops the thread. */

@@ -8,6 +8,7 @@ import dev.understudy.client.RequestId;
 import dev.understudy.client.groups.GroupAdmin;
 import dev.understudy.env.Address;
 import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.TraceContext;
 import dev.understudy.runtime.Preloader;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
@@ -54,6 +55,7 @@ public final class Connection implements AutoCloseable {
   private final Runnable startSubmitted = this::startSubmitted;
   private final AtomicBoolean callerSpins = new AtomicBoolean();
   private volatile long spinNanos;
+  private volatile Supplier<@Nullable String> traceparent = () -> null;
   private boolean stopping;
   private byte[] schemaBytes = new byte[0];
   private @Nullable Schema schema;
@@ -280,12 +282,22 @@ public final class Connection implements AutoCloseable {
 
   /** The caller's thread runs none of the client's code, which an error of its own could break. */
   <R> CompletableFuture<R> submit(Submission<R> call) {
-    return call.admit(allowance, env.nanos()) ? start(call) : call.future();
+    return admit(call) ? start(call) : call.future();
+  }
+
+  void traceWith(Supplier<@Nullable String> ofCallingThread) {
+    traceparent = ofCallingThread;
+  }
+
+  private boolean admit(Submission<?> call) {
+    String header = traceparent.get();
+    call.setTrace(header == null ? null : TraceContext.parse(header));
+    return call.admit(allowance, env.nanos());
   }
 
   /** The call counts, and its time runs, while it waits for the check. */
   <R> CompletableFuture<R> submitAfter(Submission<?> check, Submission<R> call) {
-    if (call.admit(allowance, env.nanos())) {
+    if (admit(call)) {
       var unused =
           submit(check)
               .whenComplete(

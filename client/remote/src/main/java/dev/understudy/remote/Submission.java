@@ -4,6 +4,7 @@ import dev.understudy.client.Callback;
 import dev.understudy.client.Client;
 import dev.understudy.client.Outcome;
 import dev.understudy.client.RequestId;
+import dev.understudy.protocol.TraceContext;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -19,6 +20,7 @@ final class Submission<R> implements Callback {
   private final CompletableFuture<R> future = new CompletableFuture<>();
   private @Nullable Allowance allowance;
   private long madeNanos;
+  private @Nullable TraceContext trace;
 
   Submission(
       boolean write,
@@ -46,6 +48,15 @@ final class Submission<R> implements Callback {
     allowance = limits;
     madeNanos = now;
     return true;
+  }
+
+  void setTrace(@Nullable TraceContext sampled) {
+    trace = sampled;
+  }
+
+  @Override
+  public @Nullable TraceContext trace() {
+    return trace;
   }
 
   long madeNanos() {

@@ -175,6 +175,9 @@ public sealed interface CallMessage {
     public static final int MOST_CALLS = 16_384;
   }
 
+  /** Comes just before a sampled request, and only to a build of the third feature level. */
+  record Traced(TraceContext context) implements CallMessage {}
+
   Codec<CallMessage> CODEC =
       new Family<CallMessage>()
           .frozen(0, WriteRequest.class, WriteRequest::encode, WriteRequest::decode)
@@ -200,6 +203,7 @@ public sealed interface CallMessage {
               in -> new Pong(in.getLong()))
           .with(7, Age.class)
           .with(40, Share.class)
+          .with(41, Traced.class)
           .with(80, Suspected.class)
           .with(81, AskForSuspects.class)
           .with(

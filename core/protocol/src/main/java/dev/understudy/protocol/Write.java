@@ -3,6 +3,7 @@ package dev.understudy.protocol;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import java.util.Arrays;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,14 @@ public record Write(
     in.skip(Long.BYTES);
     in.getVar();
     in.skip(in.getCount());
+  }
+
+  /** As its caller knows it, so that it can be searched for. */
+  public String requestId() {
+    boolean isUuid = sequence >>> 12 == issuedMillis;
+    return isUuid
+        ? new UUID(issuedMillis << 16 | 0x7000 | (sequence & 0xFFF), client).toString()
+        : Long.toHexString(client) + "-" + sequence + "-" + issuedMillis;
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.understudy.api.Eraser;
 import dev.understudy.api.Events;
 import dev.understudy.api.HeapState;
 import dev.understudy.api.KeepFor;
+import dev.understudy.api.Meters;
 import dev.understudy.api.Outbox;
 import dev.understudy.api.Setting;
 import dev.understudy.api.Store;
@@ -139,6 +140,8 @@ final class ServiceFactory {
     } else if (wanted == Clock.class || wanted == InstantSource.class) {
       usesContext = true;
       return offers -> offers.context.clock();
+    } else if (wanted == Meters.class) {
+      return offers -> new ServiceMeters();
     } else if (wanted == RandomGenerator.class) {
       usesContext = true;
       return Offers::context;
@@ -162,7 +165,7 @@ final class ServiceFactory {
         "asks for a "
             + wanted.getName()
             + ". Its constructor may take a Store, a Codec<T>, Events<E>, Timers<S>, an Outbox<S>,"
-            + " an Eraser, a Clock, a"
+            + " an Eraser, Meters, a Clock, a"
             + " RandomGenerator and values marked @Setting; a nested class must be static");
   }
 

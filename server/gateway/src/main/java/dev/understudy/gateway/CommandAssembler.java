@@ -174,7 +174,7 @@ final class CommandAssembler extends SimpleChannelInboundHandler<RedisMessage> {
   }
 
   private void emit(ChannelHandlerContext context) {
-    Command command = new Command(words, bytes);
+    Command command = Command.of(words, bytes);
     forgetCommand();
     context.fireChannelRead(command);
   }

@@ -2,36 +2,23 @@ package dev.understudy.process;
 
 import dev.understudy.api.ServiceException;
 import dev.understudy.node.calls.CallMeter;
+import dev.understudy.node.calls.CallTimes;
+import dev.understudy.process.diagnosis.TimeHistogram;
 import dev.understudy.process.web.Metrics;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.service.call.CallPeek;
 import dev.understudy.service.events.EventQuery;
 import dev.understudy.service.schema.Schema;
 import java.util.Locale;
+import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** Counts and times one loop's calls by method. The schema bounds the number of series. */
 final class MethodMeters implements CallMeter {
-  private static final double[] BOUNDS_SECONDS = {
-    0.00025,
-    0.0005,
-    0.001,
-    0.0025,
-    0.005,
-    0.01,
-    0.02,
-    0.05,
-    0.1,
-    0.25,
-    0.5,
-    1,
-    2.5,
-    10,
-    Double.POSITIVE_INFINITY
-  };
-
   private final Int2ObjectHashMap<Meter> byId = new Int2ObjectHashMap<>();
   private final Meter unknown = new Meter("(unknown)");
+  private long slowNanos = Long.MAX_VALUE;
+  private Consumer<CallTimes> explainer = call -> {};
 
   /** How an attempt failed. */
   private enum Kind {
@@ -46,8 +33,7 @@ final class MethodMeters implements CallMeter {
   private static final class Meter {
     final String method;
     final long[] errors = new long[Kind.values().length];
-    final long[] buckets = new long[BOUNDS_SECONDS.length];
-    double seconds;
+    final TimeHistogram times = new TimeHistogram();
     long calls;
 
     Meter(String method) {
@@ -74,13 +60,22 @@ final class MethodMeters implements CallMeter {
     if (thrown != null) {
       meter.errors[(thrown.wasDropped() ? Kind.DROPPED : Kind.THROWN).ordinal()]++;
     }
-    double seconds = tookNanos / 1e9;
-    int bucket = 0;
-    while (seconds > BOUNDS_SECONDS[bucket]) {
-      bucket++;
-    }
-    meter.buckets[bucket]++;
-    meter.seconds += seconds;
+    meter.times.add(tookNanos);
+  }
+
+  void explainCalls(long fromNanos, Consumer<CallTimes> to) {
+    slowNanos = fromNanos;
+    explainer = to;
+  }
+
+  @Override
+  public long slowNanos() {
+    return slowNanos;
+  }
+
+  @Override
+  public void explain(CallTimes call) {
+    explainer.accept(call);
   }
 
   private static Kind kindOf(Status status) {
@@ -100,15 +95,12 @@ final class MethodMeters implements CallMeter {
   }
 
   private static void measure(Meter meter, Metrics metrics, String loop) {
-    metrics
-        .labelled("loop", loop, "method", meter.method)
-        .counter("calls", "Attempts answered, in any way.", meter.calls)
-        .histogram(
-            "call_seconds",
-            "Time in the node of the calls that ran, replication included.",
-            BOUNDS_SECONDS,
-            meter.buckets,
-            meter.seconds);
+    meter.times.measure(
+        metrics
+            .labelled("loop", loop, "method", meter.method)
+            .counter("calls", "Attempts answered, in any way.", meter.calls),
+        "call_seconds",
+        "Time in the node of the calls that ran, replication included.");
     for (Kind kind : Kind.values()) {
       metrics
           .labelled(

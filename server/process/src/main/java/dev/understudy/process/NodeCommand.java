@@ -7,6 +7,7 @@ import dev.understudy.env.Rights;
 import dev.understudy.log.NodeLog;
 import dev.understudy.node.NodeOptions;
 import dev.understudy.node.session.StartCheck;
+import dev.understudy.process.diagnosis.Diagnosis;
 import dev.understudy.process.options.ServiceOptions;
 import dev.understudy.process.options.StoreKind;
 import dev.understudy.process.recording.Program;
@@ -139,8 +140,10 @@ public final class NodeCommand implements Callable<Integer> {
 
     String description =
         new NodeStart(bound.implementation().getName(), new Settings(actual)).toText();
+    Diagnosis diagnosis = new Diagnosis(settings, id);
     return () ->
         new Server(new Identity(Rights.NODE, id), server, turnGapNanos)
+            .whenReady((loop, role) -> role.explainCalls(diagnosis))
             .run(
                 "%s --loops %s --store %s"
                     .formatted(name, loops, onDisk ? StoreKind.DISK : StoreKind.MEMORY),

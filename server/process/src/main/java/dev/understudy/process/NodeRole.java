@@ -5,6 +5,7 @@ import dev.understudy.node.Node;
 import dev.understudy.node.NodeOptions;
 import dev.understudy.node.NodeStats;
 import dev.understudy.node.mail.PostOffice;
+import dev.understudy.process.diagnosis.Diagnosis;
 import dev.understudy.process.web.Metrics;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.GroupLag;
@@ -29,6 +30,9 @@ public final class NodeRole implements ProcessRole, Observer {
   private final ClassReloads reloads;
   private final String loop;
   private final MethodMeters meters;
+  private final int id;
+  private final Schema schema;
+  private @Nullable Diagnosis diagnosis;
   private long copies;
   private long copiedBytes;
 
@@ -42,9 +46,17 @@ public final class NodeRole implements ProcessRole, Observer {
     loop = Integer.toString(NodeIds.loop(options.node()));
     node = Node.start(env, options, service, store, observer == null ? this : observer);
     reloads = service.reloads();
-    meters = new MethodMeters(Schema.decode(service.schema()));
+    id = options.node();
+    schema = Schema.decode(service.schema());
+    meters = new MethodMeters(schema);
     node.meterCalls(meters);
     node.describeAs(description);
+  }
+
+  @Override
+  public void explainCalls(Diagnosis ofThisProcess) {
+    diagnosis = ofThisProcess;
+    meters.explainCalls(ofThisProcess.slowNanos(), ofThisProcess.forLoop(id, schema));
   }
 
   /** Nothing here needs the entries, so they are not decoded. */
@@ -130,6 +142,9 @@ public final class NodeRole implements ProcessRole, Observer {
   @Override
   public void measure(Metrics metrics) {
     meters.measure(metrics, loop);
+    if (diagnosis != null && NodeIds.loop(id) == 0) {
+      diagnosis.measure(metrics);
+    }
     NodeStats stats = node.stats();
     metrics
         .labelled("loop", loop)

@@ -1,5 +1,6 @@
 package dev.understudy.process;
 
+import dev.understudy.process.diagnosis.Diagnosis;
 import dev.understudy.process.web.Metrics;
 import org.jspecify.annotations.Nullable;
 
@@ -38,4 +39,7 @@ public interface ProcessRole {
   }
 
   void measure(Metrics metrics);
+
+  /** Has a node explain its slow and its sampled calls from now on. */
+  default void explainCalls(Diagnosis diagnosis) {}
 }

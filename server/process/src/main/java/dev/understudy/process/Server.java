@@ -5,6 +5,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.env.Identity;
 import dev.understudy.env.Rights;
 import dev.understudy.node.keeper.LogKeeper;
+import dev.understudy.process.diagnosis.CallLines;
 import dev.understudy.process.recording.Program;
 import dev.understudy.process.recording.Recorder;
 import dev.understudy.process.support.Hosts;
@@ -122,6 +123,7 @@ public final class Server implements Endpoints.Roles {
     }
     DirectoryOwner.claim(options.directory, identity);
     LogPipe.install();
+    CallLines.install();
     if (isNode && Runtime.getRuntime().maxMemory() > ACCOMPANIED_HEAP_BYTES) {
       startCompanion();
     }

@@ -27,6 +27,13 @@ public interface PartitionState extends ReplicatedState, PartitionCalls {
     default long deadlineNanos() {
       return Long.MAX_VALUE;
     }
+
+    /**
+     * Comes before the outcome of a call that has had its turn at the worker.
+     *
+     * @param diskNanos the time between its runs, while the rows that it missed were read
+     */
+    default void onTimed(long runningNanos, long diskNanos, long endedNanos) {}
   }
 
   /** Takes the entry of a write that has had its turn. */

@@ -5,6 +5,7 @@ import dev.understudy.client.Chain;
 import dev.understudy.client.Outcome;
 import dev.understudy.client.RequestId;
 import dev.understudy.protocol.Condition;
+import dev.understudy.protocol.TraceContext;
 import dev.understudy.service.call.NeverRun;
 import dev.understudy.service.schema.Signature;
 import java.nio.charset.StandardCharsets;
@@ -221,6 +222,11 @@ final class ConnectionCalls {
           after == null
               ? null
               : new Condition.Predecessor(after.client(), after.sequence(), after.issuedMillis()));
+    }
+
+    @Override
+    public @Nullable TraceContext trace() {
+      return invocation.trace();
     }
 
     @Override

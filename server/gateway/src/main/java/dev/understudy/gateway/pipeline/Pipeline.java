@@ -352,7 +352,7 @@ public final class Pipeline {
   private void startStreamRead() {
     Command command = unstarted.remove();
     // Its words would be copied by every collection for as long as it waits.
-    unstarted.addFirst(new Command(List.of(), command.bytes()));
+    unstarted.addFirst(Command.of(List.of(), command.bytes()));
     streamTurn = StreamTurn.RUNNING;
     try {
       switch (command.keyword(0)) {

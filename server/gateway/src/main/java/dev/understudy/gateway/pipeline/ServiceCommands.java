@@ -4,6 +4,7 @@ import dev.understudy.client.Client;
 import dev.understudy.client.Outcome;
 import dev.understudy.client.RequestId;
 import dev.understudy.env.Environment;
+import dev.understudy.protocol.TraceContext;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.EventType;
 import dev.understudy.service.UnknownPart;
@@ -45,7 +46,8 @@ final class ServiceCommands {
       String key,
       byte[] command,
       @Nullable RequestId id,
-      @Nullable After after) {}
+      @Nullable After after,
+      @Nullable TraceContext trace) {}
 
   /** The command that one must follow, or null if its sender says that there is none. */
   record After(@Nullable RequestId id) {}
@@ -231,9 +233,11 @@ final class ServiceCommands {
           raw ? command.words().get(first + i) : method.plainArgument(i, command.text(first + i)));
     }
     byte[] encoded = method.encodePlain(arguments);
+    TraceContext trace = command.trace();
     // Programs may give every command an id, and a read that of a write.
     boolean isRemembered = method.write() || after != null;
-    return new Invocation(method, method.key(encoded), encoded, isRemembered ? id : null, after);
+    return new Invocation(
+        method, method.key(encoded), encoded, isRemembered ? id : null, after, trace);
   }
 
   /** The error for a write that leaves its id or its order unsaid. */

@@ -10,4 +10,9 @@ public interface CallMeter {
    * @param method the id that the command names
    */
   void onAnswered(int method, Status status, byte[] body, long tookNanos);
+
+  /** Attempts that take so long are explained, and so are those that are sampled. */
+  long slowNanos();
+
+  void explain(CallTimes call);
 }

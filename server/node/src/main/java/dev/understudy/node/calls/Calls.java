@@ -75,6 +75,7 @@ public final class Calls {
                 CallMessage.CODEC,
                 CallMessage.WriteRequest.class,
                 CallMessage.ReadRequest.class,
+                CallMessage.Traced.class,
                 CallMessage.Locate.class,
                 CallMessage.Ping.class,
                 CallMessage.AskEarlierTime.class,

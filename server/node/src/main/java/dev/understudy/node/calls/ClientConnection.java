@@ -2,10 +2,12 @@ package dev.understudy.node.calls;
 
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.replica.Caller;
+import dev.understudy.node.replica.protocol.SyncTimes;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.CallMessage.Request;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.ConnectionClock;
+import dev.understudy.protocol.TraceContext;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Levels;
@@ -45,6 +47,7 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
   private int openCalls;
   private boolean isMuted;
   private boolean takesNews;
+  private @Nullable TraceContext nextTrace;
   private int toldShare = CallMessage.Share.MOST_CALLS;
 
   ClientConnection(Calls calls) {
@@ -92,6 +95,8 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
   public void onMessage(Channel<CallMessage> from, CallMessage message) {
     if (message instanceof Request request) {
       onRequest(request);
+    } else if (message instanceof CallMessage.Traced traced) {
+      nextTrace = traced.context();
     } else if (message instanceof CallMessage.Locate locate) {
       calls.locator.locate(locate, asker);
     } else if (message instanceof CallMessage.Ping) {
@@ -114,9 +119,9 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
       calls.replicas.countRefusal();
       attempt.refuseAsCrowded(request.tag());
     } else if (attempt.willBeLate()) {
-      attempt.refuse(request);
+      attempt.refuse();
     } else if (!calls.answersItself(attempt, request)) {
-      attempt.pace(request);
+      attempt.pace();
     }
   }
 
@@ -176,19 +181,66 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
     private final @Nullable CallMeter meter = calls.meter;
     private final long cameNanos = meter == null ? 0 : parts.env().nanos();
     private final long deadlineNanos;
-    private final int partition;
+    private final Request request;
     private final int method;
-    private final boolean reads;
+    private final @Nullable TraceContext trace = nextTrace;
+    private long runningNanos;
+    private long diskNanos;
+    private long ranNanos;
+    private @Nullable SyncTimes syncs;
+    private long logIndex;
 
     /** The room that is kept for its result. */
     private int keptBytes;
 
     Attempt(Request request) {
       deadlineNanos = clock.nanosAt(request.deadline());
-      partition = request.partition();
+      this.request = request;
       method = CallPeek.methodOf(Calls.commandOf(request));
-      reads = request instanceof CallMessage.ReadRequest;
+      if (trace != null) {
+        nextTrace = null;
+      }
       calls.shares.onOpened(++openCalls);
+    }
+
+    private boolean reads() {
+      return request instanceof CallMessage.ReadRequest;
+    }
+
+    @Override
+    public @Nullable TraceContext trace() {
+      return trace;
+    }
+
+    @Override
+    public void onTimed(long running, long disk, long ended) {
+      runningNanos = running;
+      diskNanos = disk;
+      ranNanos = ended;
+    }
+
+    @Override
+    public void onCommitted(SyncTimes ofItsPrimary, long index) {
+      syncs = ofItsPrimary;
+      logIndex = index;
+    }
+
+    private void measure(CallMeter by, Status status, byte[] body) {
+      long now = parts.env().nanos();
+      by.onAnswered(method, status, body, now - cameNanos);
+      if (trace != null || now - cameNanos >= by.slowNanos()) {
+        by.explain(
+            new CallTimes(
+                request,
+                trace,
+                status,
+                cameNanos,
+                runningNanos,
+                diskNanos,
+                ranNanos == 0 ? now : ranNanos,
+                syncs == null ? List.of() : syncs.of(logIndex),
+                now));
+      }
     }
 
     @Override
@@ -215,26 +267,26 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
       return parts.clock().turnNanos() + waitNanos > deadlineNanos;
     }
 
-    void refuse(Request request) {
+    void refuse() {
       calls.replicas.countRefusal();
       refuseForNow(request.tag());
     }
 
     /** Starts it, or has it wait if its key floods the node. */
-    void pace(Request request) {
+    void pace() {
       byte[] command = Calls.commandOf(request);
       int cost = 1 + (command.length + expectedBytes()) / CHEAP_CALL_BYTES;
       FloodGate gate = calls.floodGate;
       if (!calls.hotKeys.floods(request.partition(), command)) {
         gate.onOtherCall();
-        start(request);
+        start();
       } else if (gate.isOpen()) {
-        start(request);
+        start();
       } else if (gate.isFull()) {
-        refuse(request);
+        refuse();
         return;
       } else {
-        gate.add(new Deferred(command.length, cost, () -> start(request)));
+        gate.add(new Deferred(command.length, cost, this::start));
       }
       if (calls.hotKeys.onCall(request.partition(), command, cost)) {
         gate.releaseAll();
@@ -242,10 +294,10 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
     }
 
     private int expectedBytes() {
-      return reads ? calls.readSizes.expectedBytes(method) : 0;
+      return reads() ? calls.readSizes.expectedBytes(method) : 0;
     }
 
-    private void start(Request request) {
+    private void start() {
       int expectedBytes = expectedBytes();
       if (expectedBytes <= LargeReads.LARGE_BYTES) {
         calls.route(this, request);
@@ -258,14 +310,15 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
             calls.route(this, request);
           };
       if (!largeReads.offer(
-          partition, new Deferred(Calls.commandOf(request).length, expectedBytes, route))) {
-        refuse(request);
+          request.partition(),
+          new Deferred(Calls.commandOf(request).length, expectedBytes, route))) {
+        refuse();
       }
     }
 
     @Override
     public void answer(long tag, Status status, byte[] body) {
-      if (reads && status == Status.OK) {
+      if (reads() && status == Status.OK) {
         calls.readSizes.onResult(method, body.length);
         if (largeReads.mustDrop(body.length, keptBytes)) {
           parts.env().reached("a large read finds its connection behind");
@@ -274,7 +327,7 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
         }
       }
       if (meter != null) {
-        meter.onAnswered(method, status, body, parts.env().nanos() - cameNanos);
+        measure(meter, status, body);
       }
       onCallEnded(status == Status.OK);
       tellShareIfNew();
@@ -282,7 +335,7 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
       uncheckedBytes += body.length;
       send(new CallMessage.Response(tag, status, body));
       if (keptBytes > 0) {
-        largeReads.onEnded(partition, keptBytes);
+        largeReads.onEnded(request.partition(), keptBytes);
       }
     }
 

@@ -9,8 +9,10 @@ import dev.understudy.protocol.CallMessage.Request;
 import dev.understudy.protocol.CallMessage.WriteRequest;
 import dev.understudy.protocol.ConnectionClock;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.TraceContext;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.protocol.wire.Upload;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -92,6 +94,10 @@ final class Relay {
       int partition = request.partition();
       open.put(++lastTag, new Passed(caller, request.tag(), partition));
       long deadline = clock.millisAt(caller.deadlineNanos());
+      TraceContext trace = caller.trace();
+      if (trace != null && parts.switchboard().level() >= Levels.THIRD) {
+        channel.send(new CallMessage.Traced(trace));
+      }
       channel.send(
           request instanceof WriteRequest write
               ? new WriteRequest(lastTag, partition, false, deadline, write.write())

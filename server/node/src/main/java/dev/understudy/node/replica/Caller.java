@@ -1,7 +1,10 @@
 package dev.understudy.node.replica;
 
+import dev.understudy.node.replica.protocol.SyncTimes;
 import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.TraceContext;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Where the answer to a request goes. */
 public interface Caller {
@@ -39,6 +42,17 @@ public interface Caller {
   default boolean isLight() {
     return false;
   }
+
+  /** Null unless its request is sampled. */
+  default @Nullable TraceContext trace() {
+    return null;
+  }
+
+  /** See {@link dev.understudy.state.PartitionState.Waiter#onTimed}. */
+  default void onTimed(long runningNanos, long diskNanos, long endedNanos) {}
+
+  /** Comes just before the answer to a write whose entry has that index in the primary's log. */
+  default void onCommitted(SyncTimes syncs, long index) {}
 
   default void refuseForNow(long tag) {
     answer(tag, CallMessage.Status.OVERLOADED, new byte[0]);

@@ -84,6 +84,11 @@ public abstract sealed class LedPartition permits LonePartition, PartitionInStre
   /** Its last entry that is known to be committed. */
   public abstract long commitIndex();
 
+  /** The index in the primary's log of one of its entries that has just been committed. */
+  long placeInLog(long index) {
+    return index;
+  }
+
   /** Whether that is the last that is committed. */
   boolean knowsCommitIndex() {
     return true;

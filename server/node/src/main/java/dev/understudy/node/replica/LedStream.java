@@ -187,7 +187,7 @@ final class LedStream implements LedPartitions {
   public void onApplied(long index) {
     while (!uncommitted.isEmpty() && uncommitted.element().index <= index) {
       Logged logged = uncommitted.remove();
-      logged.partition.onCommitted(logged.lastOwnIndex);
+      logged.partition.onCommitted(logged.lastOwnIndex, logged.index);
     }
     if (!hasBegunServing && primary.isServing() && index >= primary.firstIndex()) {
       hasBegunServing = true;

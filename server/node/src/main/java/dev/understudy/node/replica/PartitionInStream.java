@@ -17,6 +17,8 @@ final class PartitionInStream extends LedPartition {
   /** Its last entry that the stream has committed in this term. The state may be behind it. */
   private long committedIndex;
 
+  private long committedPlace;
+
   PartitionInStream(
       LedStream stream, int number, PartitionCalls.InStream state, long knownIdleUntilMillis) {
     super(stream.node, stream.primary, number, state, knownIdleUntilMillis);
@@ -100,7 +102,13 @@ final class PartitionInStream extends LedPartition {
     stream.countWrites(more);
   }
 
-  void onCommitted(long index) {
+  @Override
+  long placeInLog(long index) {
+    return committedPlace;
+  }
+
+  void onCommitted(long index, long placeInLog) {
+    committedPlace = placeInLog;
     committedIndex = index;
     onApplied();
   }

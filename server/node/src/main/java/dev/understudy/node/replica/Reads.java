@@ -149,6 +149,11 @@ final class Reads {
     }
 
     @Override
+    public void onTimed(long runningNanos, long diskNanos, long endedNanos) {
+      caller.onTimed(runningNanos, diskNanos, endedNanos);
+    }
+
+    @Override
     public long deadlineNanos() {
       return Admission.deadlineAtWorker(caller, led.node.parts.clock().turnNanos());
     }

@@ -467,6 +467,7 @@ public final class Writes {
   void onApplied(long index) {
     while (!open.isEmpty() && open.oldest().result != null && open.oldest().index <= index) {
       Taken taken = removeOldest();
+      taken.caller.onCommitted(primary.syncs, led.placeInLog(taken.index));
       taken.accept(taken.status, Objects.requireNonNull(taken.result));
       // A restored state may have been saved by another version.
       askedVersion = taken.isRestoreStep ? Versions.UNNAMED : askedVersion;
@@ -567,6 +568,11 @@ public final class Writes {
       isRestoreStep = SystemCommand.isIn(write);
       this.weight = weight;
       this.takenNanos = takenNanos;
+    }
+
+    @Override
+    public void onTimed(long runningNanos, long diskNanos, long endedNanos) {
+      caller.onTimed(runningNanos, diskNanos, endedNanos);
     }
 
     @Override

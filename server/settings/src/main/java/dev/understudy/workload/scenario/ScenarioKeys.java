@@ -182,6 +182,9 @@ final class ScenarioKeys {
           Map.entry("outbox_backlog", size(1, 1L << 40)),
           Map.entry("call_time", time(100 * MILLISECOND)),
           Map.entry("call_memory", size(32 << 20, 1L << 40)),
+          Map.entry("slow_call", time(MILLISECOND)),
+          Map.entry("log_keys", FLAG),
+          Map.entry("traces_to", Form.TEXT),
           Map.entry("logged_by", Form.TEXT));
 
   private static final Map<String, Form<?>> EMULATOR_SETTINGS =

@@ -53,6 +53,7 @@ final class CallToRead extends CallJob {
 
   @Override
   void deliver() {
+    tellTimes(answer);
     if (foundMode != Mode.OPEN) {
       calls.setMode(foundMode);
     }

@@ -51,6 +51,7 @@ final class CallToWrite extends CallJob {
   @Override
   void deliver() {
     if (ran != null && !by.isAbandoned()) {
+      tellTimes(then);
       then.accept(ran);
     }
     calls.onRan(this);

@@ -2,6 +2,7 @@ package dev.understudy.state.calls;
 
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.Effect;
+import dev.understudy.service.CallScope;
 import dev.understudy.service.ClassReloads;
 import dev.understudy.service.Service;
 import dev.understudy.service.call.DroppedResults;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * can be dropped, and an error that passes through here fails it even if the service catches that.
  * So does an exception of the store, which is told from a visitor's by {@link #inState}.
  */
-abstract class RowCall extends Invocation {
+abstract class RowCall extends Invocation implements CallScope.Call {
   /** What a row costs beyond its key and value, in the log or in a list. */
   static final int ROW_BYTES = 8;
 
@@ -41,6 +42,7 @@ abstract class RowCall extends Invocation {
   private long shortRangeBytes;
   private @Nullable Object thread;
   private volatile boolean returned;
+  private @Nullable List<Runnable> onSuccess;
 
   /** The last request whose key was asked for. */
   private @Nullable Keyed keyed;
@@ -94,6 +96,7 @@ abstract class RowCall extends Invocation {
   @Override
   protected final void body() {
     thread = CallingThread.identity();
+    CallScope scope = CallScope.enter(this);
     try {
       if (isInRetiredClasses()) {
         throw new Retired();
@@ -104,13 +107,31 @@ abstract class RowCall extends Invocation {
       }
     } finally {
       returned = true;
+      scope.leave();
     }
+  }
+
+  @Override
+  public final String context() {
+    Request running = request();
+    return running == null ? "partition " + runner.partition : runner.contextOf(running);
+  }
+
+  @Override
+  public final void unlessItFails(Runnable task) {
+    if (onSuccess == null) {
+      onSuccess = new ArrayList<>();
+    }
+    onSuccess.add(task);
   }
 
   /** Comes on the worker, once the call is out of the state for good. */
   void settle() {
     if (returned) {
       runner.shared.vacate(instance.seat(), this);
+      if (onSuccess != null && failure == null) {
+        onSuccess.forEach(Runnable::run);
+      }
     }
   }
 

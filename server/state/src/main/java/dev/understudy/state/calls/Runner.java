@@ -433,6 +433,14 @@ final class Runner {
         : name;
   }
 
+  /** As the log of slow calls names it. */
+  String contextOf(Request request) {
+    String context = methodOf(request) + " in partition " + partition;
+    return request.isWrite() && request.handler() == null
+        ? context + ", request " + request.write().requestId()
+        : context;
+  }
+
   String warningOf(Request request, Throwable failure) {
     return nameOf(request) + " was dropped: it " + Invocation.describe(failure);
   }

@@ -49,7 +49,7 @@ final class SharedSaves {
   static final class Waiting {
     private final Entry draft;
     private final @Nullable SystemCommand command;
-    private final Completed then;
+    final Completed then;
     private final List<StoreJob> readsBehind = new ArrayList<>(0);
 
     /** Set on the worker once its write has been dropped, so that it does not run again. */

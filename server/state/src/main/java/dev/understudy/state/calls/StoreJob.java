@@ -1,6 +1,7 @@
 package dev.understudy.state.calls;
 
 import dev.understudy.state.DiskStore;
+import dev.understudy.state.PartitionState;
 import dev.understudy.state.calls.StoreCalls.Backing;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.rows.Miss;
@@ -27,7 +28,12 @@ public abstract class StoreJob implements WorkQueue.Task {
   private final Track track;
   private @Nullable String damage;
   private DiskStore.@Nullable Failure failedRead;
-  private long begunNanos;
+
+  /** When its latest run began or, if that is over, when it ended. */
+  private long stampNanos;
+
+  private long runningNanos;
+  private long diskNanos;
   private int longNanos;
 
   /** Hears what jobs will need. */
@@ -97,6 +103,10 @@ public abstract class StoreJob implements WorkQueue.Task {
 
   abstract void report();
 
+  final void tellTimes(PartitionState.Waiter waiter) {
+    waiter.onTimed(runningNanos, diskNanos, stampNanos);
+  }
+
   @Override
   public final Track track() {
     return track;
@@ -105,7 +115,9 @@ public abstract class StoreJob implements WorkQueue.Task {
   @Override
   public final @Nullable Invocation run() {
     if (isCall()) {
-      begunNanos = calls.shared.host.env().workerNanos();
+      long now = calls.shared.host.env().workerNanos();
+      diskNanos += stampNanos == 0 ? 0 : now - stampNanos;
+      stampNanos = now;
     }
     try {
       return calls.isClosed() || calls.backing.damage() != null ? null : begin(calls.machine());
@@ -136,7 +148,9 @@ public abstract class StoreJob implements WorkQueue.Task {
       onFailure(failure);
     }
     noteHealth();
-    long tookNanos = calls.shared.host.env().workerNanos() - begunNanos;
+    long tookNanos = calls.shared.host.env().workerNanos() - stampNanos;
+    stampNanos += tookNanos;
+    runningNanos += tookNanos;
     if (isCall() && tookNanos >= LONG_CALL_NANOS) {
       longNanos = (int) Math.min(MOST_COUNTED_NANOS, longNanos + tookNanos);
     }

@@ -181,6 +181,7 @@ final class WriteGroup extends HeapJob {
     if (nextSize > 0) {
       saves.onUndone(nextSize);
     } else {
+      writes.subList(0, completed.size()).forEach(each -> tellTimes(each.then));
       saves.onCompleted(completed, stateBytes);
     }
   }

@@ -48,7 +48,7 @@ final class Socket implements Wire {
     for (int left = reading ? most : 0; left > 0 && !dropping && !commands.isEmpty(); left--) {
       List<byte[]> words = commands.remove().stream().map(word -> word.getBytes(UTF_8)).toList();
       if (backend.budget.commands.take(COMMAND_BYTES)) {
-        pipeline.add(new Command(words, COMMAND_BYTES));
+        pipeline.add(Command.of(words, COMMAND_BYTES));
       } else {
         pipeline.drain();
       }

@@ -52,6 +52,7 @@ public final class Primary implements ReplicaRole {
   public final LeaseGrace grace;
   public final ReadRight readRight;
   public final WorkMeter.Sum work = new WorkMeter.Sum();
+  public final SyncTimes syncs = new SyncTimes();
   private final Proposer proposer;
   private final NodeParts parts;
   private final long previousTerm;
@@ -262,6 +263,7 @@ public final class Primary implements ReplicaRole {
         staying++;
       } else {
         failed |= replica.node.links.complainsOf(member.node());
+        syncs.onLeft(member.node(), replica.log.lastIndex(), parts.clock().turnNanos());
       }
     }
     // A member joins only after the configuration that names it as a learner has been synced.
@@ -281,6 +283,9 @@ public final class Primary implements ReplicaRole {
     if (message instanceof PeerMessage.Ack ack) {
       boolean isRoutine = awaitsOnlyAcks && ack.fitness() == follower.fitness();
       follower.onAck(ack);
+      if (follower.isRequired()) {
+        onSynced(follower.member, ack.index());
+      }
       if (isRoutine) {
         if (followers.ackedByAll() > replica.commitIndex() && !isCommitDue) {
           isCommitDue = true;
@@ -514,9 +519,14 @@ public final class Primary implements ReplicaRole {
 
   @Override
   public void onDurable() {
+    onSynced(replica.node.self, replica.log.durableIndex());
     if (!awaitsOnlyAcks) {
       advance();
     }
+  }
+
+  private void onSynced(Member by, long index) {
+    syncs.onSynced(by.node(), index, replica.commitIndex(), parts.clock().turnNanos());
   }
 
   void resign() {
