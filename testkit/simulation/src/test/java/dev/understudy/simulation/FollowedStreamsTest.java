@@ -123,6 +123,27 @@ class FollowedStreamsTest {
     }
   }
 
+  @Test
+  void itFinishesALogThatHasEndedAtTheOnlyMemberThatHasIt() {
+    try (Story story = story(1, "settings.regroup", 2)) {
+      int keeper = story.primary();
+      appendToAll(story);
+      story.await(() -> story.configs().distinct().count() > 1);
+      for (int node : List.of((keeper + 1) % 3, (keeper + 2) % 3)) {
+        story.wipe(node);
+        story.start(node);
+        story.run(ofSeconds(10));
+      }
+      assertTrue(story.configs().anyMatch(config -> config.primary().node() != keeper));
+
+      Reader reader = new Reader(story);
+      story.run(ofSeconds(10));
+
+      assertEquals(List.of(), reader.mishaps);
+      assertEquals(USERS, reader.writes);
+    }
+  }
+
   /**
    * Its reads wait for its writes, and are answered while an entry is being applied. They take so
    * long that it is sought alone.

@@ -192,7 +192,9 @@ final class StreamCalls {
   void follow(
       LogMessage.FollowStream follow, long readIndex, int roomBytes, Consumer<LogMessage> then) {
     if (hasEnded(follow.ask())) {
-      readEnded(follow.ask(), true, roomBytes, then);
+      long after = follow.ask().after().index();
+      boolean goesOnElsewhere = follow.passes().stream().anyMatch(each -> each.index() > after);
+      readEnded(follow.ask(), !goesOnElsewhere, roomBytes, then);
     } else if (readIndex < 0) {
       then.accept(new LogMessage.NotNow(follow.tag()));
     } else if (hasForked(follow)) {
@@ -224,14 +226,18 @@ final class StreamCalls {
         answer -> then.accept(sifted(answer, ask)));
   }
 
+  /**
+   * @param isLastWord whether the reader is to seek again if nothing more is here. Otherwise it asks
+   *     the other members, since a primary that has had a copy lacks what ended before it.
+   */
   private void readEnded(
-      LogMessage.AskStream ask, boolean ofPrimary, int roomBytes, Consumer<LogMessage> then) {
+      LogMessage.AskStream ask, boolean isLastWord, int roomBytes, Consumer<LogMessage> then) {
     LogMessage.Ask plain = new LogMessage.Ask(ask.tag(), ask.stream(), ask.after(), false);
     if (calls.hasMoreOfEnded(plain)) {
       calls.readEnded(plain, roomBytes, answer -> then.accept(sifted(answer, ask)));
     } else {
       then.accept(
-          ofPrimary
+          isLastWord
               ? new LogMessage.Forked(ask.tag())
               : new LogMessage.Gone(ask.tag(), ask.after()));
     }
