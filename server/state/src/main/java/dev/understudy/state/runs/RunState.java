@@ -96,7 +96,9 @@ public final class RunState implements LiveState {
   void onPaused(BadRead failure) {
     onFailedRead("a call", failure);
     awaited = failure.run.isFlawed && !layers.goesWithout(failure) ? failure : null;
+    worker.queue.setHalted(layers.track, awaited != null);
     if (awaited != null) {
+      worker.wake();
       events.onPaused(partition);
     }
   }
@@ -114,6 +116,7 @@ public final class RunState implements LiveState {
   public void endPause() {
     if (awaited != null) {
       awaited = null;
+      worker.queue.setHalted(layers.track, false);
       engine.host.env().schedule(0, onReady);
     }
   }

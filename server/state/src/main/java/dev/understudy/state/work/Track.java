@@ -53,6 +53,9 @@ public final class Track extends Warmable {
   /** The weight of its tasks other than calls. */
   long otherBytes;
 
+  /** See {@link WorkQueue#setHalted}. */
+  boolean isHalted;
+
   int calls;
   private int callsOut;
   private int usualCost = 1;

@@ -239,10 +239,21 @@ public final class WorkQueue {
   }
 
   private void count(Task task, int addedBytes) {
-    bytes += addedBytes;
     Track track = task.track();
     if (track != null && !task.isCall()) {
       track.otherBytes += addedBytes;
+    }
+    bytes += track != null && track.isHalted && !task.isCall() ? 0 : addedBytes;
+  }
+
+  /**
+   * A halted track waits for rows that may never be read, and its owner gives it no more entries.
+   * Those that it has take no room from the others, which they might keep out for good.
+   */
+  public void setHalted(Track track, boolean isHalted) {
+    if (track.isHalted != isHalted) {
+      track.isHalted = isHalted;
+      bytes += isHalted ? -track.otherBytes : track.otherBytes;
     }
   }
 
