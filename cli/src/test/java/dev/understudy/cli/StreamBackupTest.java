@@ -109,6 +109,30 @@ class StreamBackupTest {
   }
 
   @Test
+  void anIncidentAndAReplayHaveWhatWasLoggedBeforeAGathering() throws Exception {
+    OneNode source = start(0);
+    appendToAll(source, "alone");
+    source.down();
+    source.up("--set=regroup=2");
+    Path log = source.directory.resolve("logs/manager-0.log");
+    while (!Files.readString(log).contains("streams, and 0 are alone")) {
+      appendToAll(source, "meanwhile");
+      Thread.sleep(2000);
+    }
+    appendToAll(source, "gathered");
+    int writes = source.inbox("u7").size();
+
+    String incident = source.run("incident", "--key=u7").exits(0);
+    assertEquals(writes, incident.split("\"u7\",\"").length - 1, incident);
+    source.down();
+    int partition = Partitioning.partitionOf("u7", PARTITIONS);
+    String from = "--dir=" + source.directory.resolve("node-0");
+    String lines = Run.start(scratch, "replay", from, "--partition", partition).exits(0);
+    assertTrue(lines.contains("[\"u7\",\"alone\"],\"result\":1"), lines);
+    assertTrue(lines.contains("[\"u7\",\"gathered\"],\"result\":" + writes), lines);
+  }
+
+  @Test
   void aResumedArchiveAnIncidentAndAReplayHaveEveryWrite() throws Exception {
     Path backup = scratch.resolve("backup");
     OneNode source = start(3);

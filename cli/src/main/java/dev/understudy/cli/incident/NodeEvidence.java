@@ -12,15 +12,16 @@ import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.machine.Position;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.Collectors;
 
 /** Asks the nodes for what the managers do not know: their settings, and their logs. */
 public final class NodeEvidence {
@@ -47,30 +48,43 @@ public final class NodeEvidence {
    * Returns the partitions of which no member answers.
    */
   public List<Integer> readLogs(int[] partitions, ObjIntConsumer<Entry> taker) {
-    Map<Integer, List<Integer>> byLog =
-        Arrays.stream(partitions)
-            .boxed()
-            .collect(Collectors.groupingBy(this::logOf, TreeMap::new, Collectors.toList()));
-    List<Integer> unread = new ArrayList<>();
-    byLog.forEach(
-        (number, its) -> {
-          Log log =
-              new Log(number, PartitionRanges.of(its.stream().mapToInt(each -> each).toArray()));
-          if (!read(log, taker)) {
-            unread.addAll(its);
-          }
-        });
-    return unread;
+    // Numbers count up, so each partition's logs come in their order.
+    Map<Integer, Log> logs = new TreeMap<>();
+    Set<Integer> unread = new TreeSet<>();
+    for (int partition : partitions) {
+      unread.add(partition);
+      findLogs(partition, logs);
+    }
+    for (Log log : logs.values()) {
+      if (read(log, taker)) {
+        unread.removeAll(log.wanted);
+      }
+    }
+    return List.copyOf(unread);
   }
 
   /** A partition's own, or a stream's of which those partitions are wanted. */
-  private record Log(int number, PartitionRanges wanted) {
-    boolean isOwn() {
-      return wanted.first() == number;
+  private static final class Log {
+    final int number;
+    final Set<Integer> wanted = new TreeSet<>();
+    final Set<Address> holders = new LinkedHashSet<>();
+
+    /** Whether it is a partition's own, and has not ended. */
+    boolean isLone = true;
+
+    Log(int number) {
+      this.number = number;
+    }
+
+    LogMessage question(long tag, Position after) {
+      return isLone
+          ? new LogMessage.Ask(tag, number, after, false)
+          : new LogMessage.AskStream(
+              tag, number, after, PartitionRanges.of(wanted.stream().mapToInt(n -> n).toArray()));
     }
 
     void give(Entry entry, ObjIntConsumer<Entry> taker) {
-      if (isOwn()) {
+      if (wanted.contains(number)) {
         taker.accept(entry, number);
       }
       for (Section section : entry.sections()) {
@@ -80,22 +94,26 @@ public final class NodeEvidence {
   }
 
   /** It asks beyond any log's end, so that no entries come. */
-  private int logOf(int partition) {
+  private void findLogs(int partition, Map<Integer, Log> found) {
+    Position beyond = new Position(Long.MAX_VALUE, 0);
     for (Address member : cluster.route(partition, false).members()) {
-      if (ask(
-              member,
-              new Log(partition, PartitionRanges.of(partition)),
-              new Position(Long.MAX_VALUE, 0))
-          instanceof LogMessage.InStream in) {
-        return in.stream();
+      List<Integer> numbers = new ArrayList<>();
+      if (ask(member, new Log(partition), beyond) instanceof LogMessage.InStream in) {
+        numbers.addAll(in.ended());
+        numbers.add(in.stream());
+      }
+      for (int number : numbers.isEmpty() ? List.of(partition) : numbers) {
+        Log log = found.computeIfAbsent(number, Log::new);
+        log.wanted.add(partition);
+        log.holders.add(member);
+        log.isLone &= numbers.isEmpty();
       }
     }
-    return partition;
   }
 
   private boolean read(Log log, ObjIntConsumer<Entry> taker) {
     Map<Address, Position> bases = new HashMap<>();
-    for (Address member : cluster.route(log.wanted.first(), false).members()) {
+    for (Address member : log.holders) {
       LogMessage answer = ask(member, log, Position.EMPTY);
       if (!(answer instanceof LogMessage.NotNow)) {
         bases.put(member, answer instanceof LogMessage.Gone gone ? gone.base() : Position.EMPTY);
@@ -131,11 +149,6 @@ public final class NodeEvidence {
   }
 
   private LogMessage ask(Address member, Log log, Position after) {
-    return cluster.askAboutLogs(
-        member,
-        tag ->
-            log.isOwn()
-                ? new LogMessage.Ask(tag, log.number, after, false)
-                : new LogMessage.AskStream(tag, log.number, after, log.wanted));
+    return cluster.askAboutLogs(member, tag -> log.question(tag, after));
   }
 }

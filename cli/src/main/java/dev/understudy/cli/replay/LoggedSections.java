@@ -1,6 +1,7 @@
 package dev.understudy.cli.replay;
 
 import dev.understudy.log.PartitionLog;
+import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Section;
 import dev.understudy.state.machine.Position;
@@ -9,8 +10,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
-/** One partition's entries in the logs of the streams that have had it, by its own indexes. */
+/** One partition's entries in the logs that have had it, by its own indexes. */
 final class LoggedSections {
   private final int partition;
   private final BiFunction<PartitionLog, Long, List<Entry>> reader;
@@ -20,6 +22,9 @@ final class LoggedSections {
 
   /** By the index at which each begins, the terms of its entries and of the one before them. */
   private final TreeMap<Long, Long> terms = new TreeMap<>();
+
+  /** The log that it had before it was gathered into a stream, if that is among them. */
+  private @Nullable PartitionLog own;
 
   private long lastIndex;
   private long committedIndex;
@@ -32,23 +37,36 @@ final class LoggedSections {
     this.reader = reader;
   }
 
+  /** How far a log goes. */
+  record Extent(Position base, long lastIndex, long committedIndex) {
+    static Extent of(PartitionLog log) {
+      Position base = new Position(log.baseIndex(), log.termAt(log.baseIndex()));
+      return new Extent(base, log.lastIndex(), log.committedIndex());
+    }
+  }
+
   /** Reads through a log, which comes after those added before. */
-  void add(PartitionLog log, long baseIndex, long endIndex, long committedInLog) {
-    for (long next = baseIndex + 1; next <= endIndex; ) {
+  void add(PartitionLog log, Extent extent, boolean isOwn) {
+    own = isOwn ? log : own;
+    long termBefore = extent.base.term();
+    for (long next = extent.base.index() + 1; next <= extent.lastIndex; ) {
       Place place = new Place(log, next);
       for (Entry entry : reader.apply(log, next)) {
         next++;
-        for (Section section : sectionsIn(entry)) {
+        for (Section section : sectionsIn(log, entry, termBefore)) {
           add(section, place);
-          committedIndex = entry.index() <= committedInLog ? lastIndex : committedIndex;
+          committedIndex = entry.index() <= extent.committedIndex ? lastIndex : committedIndex;
         }
+        termBefore = entry.term();
       }
     }
   }
 
   private void add(Section section, Place place) {
     long first = section.run().firstIndex();
-    if (places.isEmpty() || first != lastIndex + 1) {
+    if (places.isEmpty()
+        || first != lastIndex + 1
+        || section.termBefore() != terms.lastEntry().getValue()) {
       // What lay between has been trimmed, so the earlier ones lead nowhere.
       places.clear();
       terms.clear();
@@ -63,7 +81,10 @@ final class LoggedSections {
     lastIndex = section.run().lastIndex();
   }
 
-  private List<Section> sectionsIn(Entry entry) {
+  private List<Section> sectionsIn(PartitionLog log, Entry entry, long termBefore) {
+    if (log.equals(own)) {
+      return List.of(new Section(partition, termBefore, Entries.of(entry)));
+    }
     return entry.sections().stream().filter(each -> each.partition() == partition).toList();
   }
 
@@ -99,9 +120,9 @@ final class LoggedSections {
     for (long next = place.index; found.isEmpty(); ) {
       for (Entry entry : reader.apply(place.log, next)) {
         next++;
-        sectionsIn(entry).stream()
+        sectionsIn(place.log, entry, 0).stream()
             .flatMap(section -> List.of(section.run().decode()).stream())
-            .filter(own -> own.index() >= index)
+            .filter(each -> each.index() >= index)
             .forEach(found::add);
       }
     }

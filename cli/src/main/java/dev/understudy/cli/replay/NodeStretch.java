@@ -25,6 +25,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a stopped node has of a partition: the whole log, or the part after its stored state. */
@@ -67,18 +68,21 @@ public final class NodeStretch implements ReplayInput {
             then ->
                 SharedLog.open(loop.env, copy.node(), LogSettings.DEFAULTS, Observer.NONE, then));
     List<Config> streams = loop.get(() -> streamsIn(logs));
-    for (Config stream : streams) {
-      if (stream.partitions().contains(partition)) {
-        sections = sections == null ? new LoggedSections(partition, this::read) : sections;
-        PartitionLog its = loop.get(() -> logs.partition(stream.partition()));
-        sections.add(
-            its, loop.get(its::baseIndex), loop.get(its::lastIndex), loop.get(its::committedIndex));
+    List<Integer> held = loop.get(logs::partitions);
+    List<Integer> itsStreams =
+        streams.stream()
+            .filter(stream -> stream.partitions().contains(partition))
+            .map(Config::partition)
+            .toList();
+    if (!itsStreams.isEmpty()) {
+      sections = new LoggedSections(partition, this::read);
+      Stream<Integer> own = held.contains(partition) ? Stream.of(partition) : Stream.of();
+      for (int number : Stream.concat(own, itsStreams.stream()).toList()) {
+        PartitionLog its = loop.get(() -> logs.partition(number));
+        sections.add(its, loop.get(() -> LoggedSections.Extent.of(its)), number == partition);
       }
-    }
-    if (sections != null) {
       return;
     }
-    List<Integer> held = loop.get(logs::partitions);
     if (!held.contains(partition)
         || streams.stream().anyMatch(each -> each.partition() == partition)) {
       throw new IllegalArgumentException(

@@ -160,6 +160,20 @@ class ConsumerGroupsTest {
   }
 
   @Test
+  void aFailingEventIsSetAsideThoughNoTermLastsThatLong() {
+    begin(Herald.Lasting.class, 1, GroupSettings.DEFAULTS);
+    TestConsumer consumer = consume(newMachine(), Kind.HANDLER);
+    consumer.fails = event -> event.value().equals("bad");
+    Stream.of("bad", "fine").forEach(text -> rig.call("tell", "ann", text, 1));
+    for (int term = 0; term < 5; term++) {
+      rig.run(10);
+      rig.restart(rig.primary(), service);
+    }
+    assertEquals(1, setAside().size());
+    assertTrue(consumer.valuesOf("ann").contains("fine"));
+  }
+
+  @Test
   void anOperatorRetriesOrDiscardsWhatOutlastsItsTimeAndAFailover() {
     begin(Herald.Forgetful.class, 1, new GroupSettings(2000, 0, 60_000));
     TestConsumer consumer = consume(newMachine(), Kind.HANDLER);

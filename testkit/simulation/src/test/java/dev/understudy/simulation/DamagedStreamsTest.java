@@ -126,6 +126,14 @@ class DamagedStreamsTest {
     }
   }
 
+  /** The worker has a tiny queue there, which the entries of a damaged partition fill. */
+  @Test
+  void entriesThatWaitForDamagedRowsKeepNoOthersOut() {
+    long seed = 202_701_360_663L;
+    Simulation simulation = new Simulation(Drawn.by(seed), Subject.inbox(), seed);
+    assertEquals(List.of(), simulation.run().report().violations());
+  }
+
   @Test
   void aMemberThatLacksItsFilesIsRepaired() {
     try (Story story = story()) {

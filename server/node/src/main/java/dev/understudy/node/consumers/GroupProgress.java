@@ -92,7 +92,7 @@ final class GroupProgress {
     heardRecoveries = row.heardRecoveries();
     tookBack = stored.missesPromotion() || heardRecoveries != owner.recoveries;
     queue.partitions.put(partition(), this);
-    row.position().lagging().forEach(owed -> open(owed.key(), false, owed.after()).update());
+    row.position().lagging().forEach(owed -> open(owed.key(), false, owed.after()).resume(owed));
     onCommittedThrough(owner.latest);
   }
 
@@ -301,11 +301,8 @@ final class GroupProgress {
       return;
     }
     savingOutcomes = Math.min(unsaved.size(), MOST_OUTCOMES);
-    List<GroupPosition.Owed> lagging =
-        keys.values().stream()
-            .map(backlog -> new GroupPosition.Owed(backlog.key, backlog.owedAfter()))
-            .toList();
-    GroupPosition position = new GroupPosition(through, lagging);
+    GroupPosition position =
+        new GroupPosition(through, keys.values().stream().map(KeyBacklog::owed).toList());
     savingIndex =
         term.log(
             new SavePosition(

@@ -54,6 +54,7 @@ final class KeyBacklog {
 
   // These are about the first unacknowledged event.
   private int failures;
+  private Cursor failedAfter = Cursor.OLDEST;
   private long firstFailedNanos;
   private long restsUntilNanos;
   private boolean isBeingSetAside;
@@ -76,6 +77,31 @@ final class KeyBacklog {
     return buffered.isEmpty()
         ? Objects.requireNonNull(unreadAfter)
         : GroupPosition.before(buffered.element().cursor());
+  }
+
+  /** What a successor is to {@link #resume} from. */
+  GroupPosition.Owed owed() {
+    Cursor after = owedAfter();
+    if (failures == 0 || !after.equals(failedAfter)) {
+      return new GroupPosition.Owed(key, after);
+    }
+    long failingMillis = TimeUnit.NANOSECONDS.toMillis(queue.nanos() - firstFailedNanos);
+    return new GroupPosition.Owed(key, after, failures, wallMillis() - failingMillis);
+  }
+
+  /** Primaries may change more often than it takes to set an event aside. */
+  void resume(GroupPosition.Owed stored) {
+    if (stored.failures() > 0) {
+      failures = stored.failures();
+      failedAfter = stored.after();
+      long failingMillis = Math.max(0, wallMillis() - stored.firstFailedMillis());
+      firstFailedNanos = queue.nanos() - TimeUnit.MILLISECONDS.toNanos(failingMillis);
+    }
+    update();
+  }
+
+  private long wallMillis() {
+    return queue.all.parts.clock().wallMillis();
   }
 
   /** Takes the key's next event in the feed. */
@@ -144,6 +170,9 @@ final class KeyBacklog {
   Delivery giveTo(Member member) {
     StoredEvent event = unbuffer();
     EventId id = EventId.of(event);
+    if (unacknowledged.isEmpty() && !GroupPosition.before(event.cursor()).equals(failedAfter)) {
+      failures = 0; // The one that failed before this term is gone.
+    }
     bufferMovedNanos = queue.nanos();
     progressNanos = holder == null ? bufferMovedNanos : progressNanos;
     holder = member;
@@ -202,6 +231,10 @@ final class KeyBacklog {
     if (reason != null) {
       firstFailedNanos = failures == 0 ? queue.nanos() : firstFailedNanos;
       restsUntilNanos = queue.nanos() + (FIRST_REST_NANOS << Math.min(failures++, MOST_DOUBLINGS));
+      failedAfter = unreadAfter;
+      if (!isRetry) {
+        progress.onMoved();
+      }
     }
     update();
   }

@@ -105,12 +105,15 @@ public final class LogCalls {
   /** A partition of a stream need not have been loaded, so its mode may not be known. */
   private void nameStream(LogMessage.Ask ask, Consumer<LogMessage> then) {
     int stream = replicas.host.numberOf(ask.partition());
-    Function<String, LogMessage> answer =
-        successor -> new LogMessage.InStream(ask.tag(), stream, successor);
     if (ask.ofPrimary()) {
-      askSuccessor(ask.tag(), ask.partition(), answer, then);
+      askSuccessor(
+          ask.tag(),
+          ask.partition(),
+          successor -> new LogMessage.InStream(ask.tag(), stream, successor, List.of()),
+          then);
     } else {
-      then.accept(answer.apply(""));
+      List<Integer> ended = replicas.host.endedLogs.holding(ask.partition());
+      then.accept(new LogMessage.InStream(ask.tag(), stream, "", ended));
     }
   }
 

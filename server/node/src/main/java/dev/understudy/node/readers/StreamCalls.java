@@ -235,18 +235,25 @@ final class StreamCalls {
     LogMessage.Ask plain = new LogMessage.Ask(ask.tag(), ask.stream(), ask.after(), false);
     if (calls.hasMoreOfEnded(plain)) {
       calls.readEnded(plain, roomBytes, answer -> then.accept(sifted(answer, ask)));
+    } else if (isLastWord) {
+      then.accept(new LogMessage.Forked(ask.tag()));
     } else {
-      then.accept(
-          isLastWord
-              ? new LogMessage.Forked(ask.tag())
-              : new LogMessage.Gone(ask.tag(), ask.after()));
+      then.accept(new LogMessage.Gone(ask.tag(), baseOf(ask.stream())));
     }
+  }
+
+  private Position baseOf(int number) {
+    PartitionLog log = logs.holds(number) ? logs.partition(number) : null;
+    return log == null
+        ? Position.EMPTY
+        : new Position(log.baseIndex(), log.termAt(log.baseIndex()));
   }
 
   /** Most readers want all of a stream, and get its bytes as they are. */
   private LogMessage sifted(LogMessage answer, LogMessage.AskStream ask) {
     Config config = hasEnded(ask) ? null : host.configOf(ask.stream());
     if (!(answer instanceof LogMessage.Found found)
+        || ask.wanted().contains(ask.stream())
         || (config != null && config.partitions().equals(ask.wanted()))) {
       return answer;
     }

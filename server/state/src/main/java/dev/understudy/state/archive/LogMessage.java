@@ -144,8 +144,11 @@ public sealed interface LogMessage {
    * The answer to a {@link Follow} or an {@link Ask} of a partition whose entries are in a stream.
    *
    * @param successor as in {@link Found}
+   * @param ended the earlier logs of the partition that this node still has, if any member was
+   *     asked. An {@link AskStream} reads them, even the partition's own.
    */
-  record InStream(long tag, int stream, String successor) implements LogMessage {}
+  record InStream(long tag, int stream, String successor, List<Integer> ended)
+      implements LogMessage {}
 
   /** The last entry that a reader has of a partition. */
   record Reached(int partition, Position position) {}

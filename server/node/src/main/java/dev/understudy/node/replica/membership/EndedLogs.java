@@ -8,6 +8,7 @@ import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.StoredConfig;
 import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -41,6 +42,14 @@ public final class EndedLogs {
   /** By number, the partitions whose entries each holds. */
   public Map<Integer, PartitionRanges> partitions() {
     return Collections.unmodifiableMap(ended);
+  }
+
+  /** The numbers of those that hold entries of a partition, oldest first. */
+  public List<Integer> holding(int partition) {
+    return ended.entrySet().stream()
+        .filter(each -> each.getValue().contains(partition))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** The numbers that its partitions go by now. */
