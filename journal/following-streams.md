@@ -87,4 +87,3 @@ With 7,200 partitions, and a node of each cluster killed under load, an archive 
 - After a standby's stream has moved, its lag shows the stored time, up to a minute ago, until each partition has heard the source again.
 - An archive that has fallen behind saves each partition again in a file of its own.
 - After a restart, `status` counts a stream's partition that a restore has closed as serving, until a command has asked it.
-- `incident` and `replay --dir` read a gathered partition only from its streams on, and `incident` only from the present one.

@@ -75,4 +75,3 @@ None was in the model's rules. It takes the log and the store's list as one disk
 4. Four of the model's rules have no planted bug: `END_IN_OWN_TERM`, `STORE_ALL_CHILDREN`, `NOTHING_BESIDE_BASE` and `RECOVER_KEEPS_PARTITIONS`.
 5. No real cluster of 24 nodes has grown this way.
 6. Exploration draws no regrouping beside an overload, whose seeds expect no reconfiguration. When it did, two of them took 4 and 16 s to settle.
-7. **An archive can stand still after a regrouping** (seed 202701344484 on ecd186cc, 17 s). Two nodes answer its `Seek` with gone. The third names a start in the ended parent, and then answers `FollowStream` with `Forked`, again and again. It has no marked test.

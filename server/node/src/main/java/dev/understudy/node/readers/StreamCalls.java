@@ -227,8 +227,8 @@ final class StreamCalls {
   }
 
   /**
-   * @param isLastWord whether the reader is to seek again if nothing more is here. Otherwise it asks
-   *     the other members, since a primary that has had a copy lacks what ended before it.
+   * @param isLastWord whether the reader is to seek again if nothing more is here. Otherwise it
+   *     asks the other members, since a primary that has had a copy lacks what ended before it.
    */
   private void readEnded(
       LogMessage.AskStream ask, boolean isLastWord, int roomBytes, Consumer<LogMessage> then) {
