@@ -171,6 +171,7 @@ One file for each design decision: the problem, the options tried with their num
 - [Four changes for a fleet of thousands](large-fleet-patience.md)
 - [The two fleets again](two-fleets-again.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Explaining a slow call](slow-calls.md)
 
 ## Testing
 

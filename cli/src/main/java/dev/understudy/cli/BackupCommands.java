@@ -10,8 +10,12 @@ import dev.understudy.cli.backup.storage.LocalStorage;
 import dev.understudy.cli.backup.storage.Storage;
 import dev.understudy.cli.options.ClusterOptions;
 import dev.understudy.cli.support.Failure;
+import dev.understudy.cli.support.Operations;
 import dev.understudy.process.support.Json;
 import dev.understudy.process.support.Ranges;
+import dev.understudy.protocol.operations.OperatorMessage.NoteBackup;
+import dev.understudy.protocol.operations.OperatorMessage.Progress;
+import dev.understudy.protocol.wire.Levels;
 import java.io.BufferedOutputStream;
 import java.io.File;
 import java.io.FileDescriptor;
@@ -139,9 +143,21 @@ final class BackupCommands {
               own == 1 && FOREVER.equals(archiving) ? connect(FOREVER) : connect()) {
         BackupWriter backupWriter =
             new BackupWriter(partitions, place, copiesAtOnce(partitions), count);
+        backupWriter.whenWhole(this::tellManagers);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(backupWriter)));
         print(own == 1 ? backupWriter.save(resume, archiving) : backupWriter.saveShare(own));
         return 0;
+      }
+    }
+
+    /** The backup is whole even if they do not hear of it. */
+    private void tellManagers(Instant began) {
+      try (Operations managers = options.operations()) {
+        if (managers.status().featureLevel() >= Levels.THIRD) {
+          managers.ask(new NoteBackup(began.toEpochMilli()), Progress.class);
+        }
+      } catch (Failure unheard) {
+        System.err.println("The dashboard will not show this backup: " + unheard.getMessage());
       }
     }
 

@@ -23,6 +23,9 @@ import picocli.CommandLine.Option;
 final class DashboardCommand implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 
+  /** A node shows its longest commit for this long. */
+  private static final long SAMPLE_MILLIS = 2000;
+
   @Mixin private ClusterOptions cluster = new ClusterOptions();
 
   @Option(names = "--port", required = true, paramLabel = "P", description = "Where to listen.")
@@ -40,10 +43,12 @@ final class DashboardCommand implements Callable<Integer> {
     Security security = cluster.security(Rights.GATEWAY);
     Operations operations = cluster.operations();
     LogPipe.install();
-    WebServer.start(
-        address, security, new Dashboard(request -> operations.send(request, PATIENCE)));
+    Dashboard dashboard = new Dashboard(request -> operations.send(request, PATIENCE));
+    WebServer.start(address, security, dashboard);
     System.out.println((security.tls() == null ? "http://" : "https://") + address + "/");
-    Waiting.forever();
-    return 0;
+    while (true) {
+      dashboard.sample(System.currentTimeMillis());
+      Waiting.millis(SAMPLE_MILLIS);
+    }
   }
 }

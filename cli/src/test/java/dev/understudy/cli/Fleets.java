@@ -70,7 +70,7 @@ public final class Fleets {
         List.of(new PartitionLoad(42, 12_345)),
         List.of(),
         some(Math.min(1, down), first -> "rack " + lostRack + " is down"),
-        1,
+        3,
         LaterCalls.NONE,
         new DiskStatus(nodes * 4_000_000_000L, nodes * 6_000_000_000L, nodes * 256_000_000L),
         0,

@@ -12,6 +12,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -44,6 +46,8 @@ public final class BackupWriter {
   private volatile byte[] schema;
   private volatile @Nullable Supplier<Report> ending;
 
+  private Consumer<Instant> onWhole = began -> {};
+
   /**
    * What was saved.
    *
@@ -63,6 +67,11 @@ public final class BackupWriter {
     this.atOnce = atOnce;
     schema = partitions.schema.encode();
     sweep = new PartitionSweep(partitions.count);
+  }
+
+  /** Sets who hears, before any archive goes on, from when a finished backup is. */
+  public void whenWhole(Consumer<Instant> listener) {
+    onWhole = listener;
   }
 
   /**
@@ -242,6 +251,7 @@ public final class BackupWriter {
           awaitCommonMoment(backup.archived() ? archiver : null);
         }
         previousBackup.replaceWith(backup, Set.copyOf(files));
+        onWhole.accept(Instant.parse(backup.began()));
         if (archiver == null || archiving == null) {
           return report(backup, backup.began());
         } else if (!backup.archived()) {

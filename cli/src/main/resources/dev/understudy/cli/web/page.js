@@ -3,10 +3,12 @@
 import { plot, SPAN_MS } from "./plot.js";
 
 const REFRESH_MS = 2000;
+const PLOTTED_METHODS = 4;
 const byId = (id) => document.getElementById(id);
 const count = (number) => number.toLocaleString("en-US");
-const megabytes = (bytes) => `${count(Math.round(bytes / 1e6))} MB`;
+const megabytes = (bytes) => `${decimal(bytes < 1e7 ? bytes / 1e6 : Math.round(bytes / 1e6))} MB`;
 const size = (bytes) => (bytes < 1e10 ? megabytes(bytes) : `${count(Math.round(bytes / 1e9))} GB`);
+const decimal = (number) => number?.toLocaleString("en-US", { maximumFractionDigits: 1 }) ?? "unknown";
 const timeLeft = (seconds) => (seconds < 0 ? "unknown" : `${count(seconds)} s`);
 
 function element(tag, className, ...children) {
@@ -87,6 +89,30 @@ const CONSUMERS = {
   "Expired unread": (each) => count(each.dropped),
 };
 
+const METHOD = {
+  Method: (each) => each.method,
+  Calls: (each) => count(each.calls),
+  "p99 of the last minute (ms)": (each) => (each.recent_p99 === null ? "" : decimal(each.recent_p99)),
+  "p99 of the hour (ms)": (each) => decimal(each.p99),
+};
+
+const LOAD = {
+  Node: (each) => nodeName(each.node),
+  Busy: (each) => `${each.busy_percent}%`,
+  "Requests/s": (each) => count(each.requests_per_second),
+  Primaries: (each) => count(each.primaries),
+  "Longest commit (ms)": (each) => (each.waits.commits ? decimal(each.waits.longest_micros / 1000) : ""),
+};
+
+const LARGEST = { "Partition or stream": (each) => each.name, "One replica": (each) => size(each.bytes) };
+
+function ageOf(millis) {
+  const minutes = Math.max(0, Math.floor((Date.now() - millis) / 60_000));
+  return minutes < 120 ? `${minutes} min ago` : `${count(Math.floor(minutes / 60))} h ago`;
+}
+
+const isMove = (event) => event.kind === "RECONFIGURED" && event.subject >= 0;
+
 function subjectOf(event) {
   if (event.subject < 0) return "";
   if (event.kind === "MANAGER_ELECTED") return `manager:${event.subject}`;
@@ -117,7 +143,7 @@ const FAILOVER = {
   Partitions: (each) => count(stepOf(each, "DECIDED")?.count ?? 0),
 };
 
-function showFigures(status) {
+function showFigures(status, activity) {
   const figure = (name, value, className = "") =>
     element("div", className, element("dt", "", name), element("dd", "", value));
   const share = (name, part, whole, ifShort) =>
@@ -131,28 +157,36 @@ function showFigures(status) {
     figure("Requests/s", count(status.requests_per_second)),
     figure("Copies running, waiting", `${count(status.copies_running)}, ${count(status.copies_waiting)}`),
     figure("Repair time left", status.copies_running + status.copies_waiting ? timeLeft(status.repair_seconds) : "none"),
+    figure("Last backup", !activity ? "unknown" : activity.backup_millis ? ageOf(activity.backup_millis) : "none"),
   );
 }
 
 const samples = [];
 
-/** Without a status, the sample is a gap. */
-function addSample(status) {
-  const waits = status?.commit_waits.commits ? status.commit_waits : null;
-  samples.push({
-    millis: Date.now(),
-    rate: status && status.requests_per_second,
-    mean: waits && waits.total_micros / waits.commits / 1000,
-    longest: waits && waits.longest_micros / 1000,
-  });
-  while (samples[0].millis < Date.now() - SPAN_MS) samples.shift();
+function showPlot(id, title, names, valueOf = (sample, name) => sample[name]) {
+  const lines = names.map((name) => (sample) => valueOf(sample, name) ?? null);
+  const legend = names.map((name, number) =>
+    element("small", `series-${number}`, ` ${name} ${decimal(lines[number](samples.at(-1)))}`),
+  );
+  byId(id).replaceChildren(element("h2", "", title, ...legend), plot(title, samples, lines));
 }
 
-function showPlot(id, title, names) {
-  const latest = (name) => samples.at(-1)[name]?.toLocaleString("en-US", { maximumFractionDigits: 1 }) ?? "unknown";
-  const legend = names.map((name, number) => element("small", `series-${number}`, ` ${name} ${latest(name)}`));
-  const lines = names.map((name) => (sample) => sample[name]);
-  byId(id).replaceChildren(element("h2", "", title, ...legend), plot(title, samples, lines));
+/** The dashboard's own process has these, also while no manager answers. */
+async function showLastHour() {
+  const fresh = await ask("samples", { after: samples.at(-1)?.millis ?? 0 });
+  // Two refreshes may have asked at once.
+  samples.push(...fresh.filter((sample) => sample.millis > (samples.at(-1)?.millis ?? 0)));
+  const methods = await ask("methods");
+  showTable("methods", "Calls in the last hour", METHOD, methods);
+  if (!samples.length) return;
+  while (samples[0].millis < samples.at(-1).millis - SPAN_MS) samples.shift();
+  showPlot("rate", "Requests a second", ["rate"]);
+  showPlot("latency", "Time to commit, in ms", ["mean", "longest"]);
+  const mostCalled = methods.slice(0, PLOTTED_METHODS).map((each) => each.method);
+  showPlot("p99", "p99 by method, in ms", mostCalled, (sample, name) =>
+    Object.hasOwn(sample.p99, name) ? sample.p99[name] : null,
+  );
+  showPlot("busy", "Nodes' load, in %", ["median", "busiest"]);
 }
 
 // The links are changed in place, so that a refresh takes neither a click nor the focus away.
@@ -170,10 +204,12 @@ function showRacks(racks, chosen) {
   });
 }
 
-function showStatus(status, place) {
+function showStatus(status, activity, place) {
   byId("identity").textContent = `${status.replicas} replicas, led by manager:${status.leader}`;
   byId("warnings").replaceChildren(...status.warnings.map((text) => element("p", "banner warn", text)));
-  showFigures(status);
+  showFigures(status, activity);
+  showTable("loads", "Busiest nodes", LOAD, activity?.busiest_nodes ?? [], status.nodes_up);
+  showTable("largest", "Largest partitions", LARGEST, activity?.largest ?? []);
   showRacks(status.racks, place);
   showTable("unavailable", "Unavailable partitions", PARTITION, status.unavailable_partitions, status.unavailable);
   showTable("under-replicated", "Under-replicated partitions", PARTITION, status.under_replicated_partitions, status.under_replicated);
@@ -196,12 +232,13 @@ async function refresh() {
   const [rack, key] = [chosen.get("rack"), chosen.get("key")];
   const place = { zone: chosen.get("zone") ?? "0", rack };
   let trouble = "";
-  let status = null;
   try {
-    status = await ask("status");
-    showStatus(status, place);
+    await showLastHour();
+    showStatus(await ask("status"), await ask("activity"), place);
     showTable("failovers", "Recent failovers, in ms since a node was last heard", FAILOVER, await ask("failovers"));
-    showTable("history", "Recent decisions", EVENT, (await ask("history")).events);
+    const { events } = await ask("history");
+    showTable("moves", "Why primaries moved", { Time: EVENT.Time, Reason: EVENT.Reason }, events.filter(isMove));
+    showTable("history", "Recent decisions", EVENT, events.filter((event) => !isMove(event)));
     if (rack === null) byId("nodes").hidden = true;
     else showTable("nodes", `Nodes of rack ${rack}`, NODE, (await ask("nodes", place)).nodes);
     if (key === null) byId("key").hidden = true;
@@ -209,16 +246,12 @@ async function refresh() {
   } catch (failure) {
     trouble = `Not up to date: ${failure.message}`;
   }
-  addSample(status);
-  showPlot("rate", "Requests a second", ["rate"]);
-  showPlot("latency", "Time to commit, in ms", ["mean", "longest"]);
   Object.assign(byId("stale"), { textContent: trouble, hidden: !trouble });
   document.querySelector("main").className = trouble ? "stale" : "";
 }
 
 async function keepRefreshing() {
   if (!document.hidden || !byId("figures").firstChild) await refresh();
-  else addSample(null);
   setTimeout(keepRefreshing, REFRESH_MS);
 }
 

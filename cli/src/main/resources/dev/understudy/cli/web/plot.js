@@ -1,6 +1,8 @@
-// Draws values over time. A plot has a fixed span that ends now, and a scale that starts at 0.
+// Draws values over time. A plot ends now, and has a span that grows with its samples.
+// Its scale starts at 0.
 
-export const SPAN_MS = 300_000;
+export const SPAN_MS = 3_600_000;
+const SPANS_MS = [300_000, 900_000];
 const [WIDTH, HEIGHT, LEFT, TOP, BOTTOM] = [640, 150, 70, 8, 130];
 
 function shape(tag, attributes, ...children) {
@@ -17,8 +19,9 @@ function roundAbove(value) {
 
 /** Each line gives a sample's value, or null where it is unknown, which leaves a gap. */
 export function plot(title, samples, lines) {
+  const span = SPANS_MS.find((each) => each >= samples.at(-1).millis - samples[0].millis) ?? SPAN_MS;
   const top = roundAbove(Math.max(1, ...lines.flatMap((line) => samples.map(line))));
-  const x = (millis) => WIDTH - 2 - ((samples.at(-1).millis - millis) / SPAN_MS) * (WIDTH - 2 - LEFT);
+  const x = (millis) => WIDTH - 2 - ((samples.at(-1).millis - millis) / span) * (WIDTH - 2 - LEFT);
   const y = (value) => BOTTOM - (value / top) * (BOTTOM - TOP);
   const scale = [0, top / 2, top].flatMap((value) => [
     shape("line", { x1: LEFT, x2: WIDTH, y1: y(value), y2: y(value) }),
@@ -36,7 +39,7 @@ export function plot(title, samples, lines) {
     "svg",
     { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": title },
     ...scale,
-    shape("text", { x: LEFT, y: HEIGHT - 4, class: "start" }, `${SPAN_MS / 60_000} minutes ago`),
+    shape("text", { x: LEFT, y: HEIGHT - 4, class: "start" }, `${span / 60_000} minutes ago`),
     shape("text", { x: WIDTH, y: HEIGHT - 4 }, "now"),
     ...paths,
   );

@@ -11,11 +11,15 @@ import dev.understudy.cli.cluster.FreePorts;
 import dev.understudy.env.Address;
 import dev.understudy.env.Rights;
 import dev.understudy.process.web.WebServer;
+import dev.understudy.protocol.CommitWaits;
+import dev.understudy.protocol.TimeCounts;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.protocol.operations.OperatorMessage.Activity;
 import dev.understudy.protocol.operations.OperatorMessage.Reply;
 import dev.understudy.protocol.operations.OperatorMessage.Request;
 import dev.understudy.protocol.operations.Span;
+import dev.understudy.protocol.report.NodeFigures.MethodTimes;
 import dev.understudy.runtime.Security;
 import dev.understudy.runtime.Tls;
 import dev.understudy.runtime.tls.Keys;
@@ -30,6 +34,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
@@ -64,22 +69,36 @@ class DashboardTest {
               new Span(Span.Step.VERDICT, 5270, 5270, 1),
               new Span(Span.Step.FIRST_COMMIT, 5290, 5345, 75)));
     }
+    if (request instanceof OperatorMessage.AskActivity) {
+      return activity(0);
+    }
     if (request instanceof OperatorMessage.AskHistory) {
       return new OperatorMessage.History(
           List.of(
-              new Event(1, 0, Event.Kind.NODE_SILENT, 17, -1, "16 peers hear nothing " + MARKUP)));
+              new Event(1, 0, Event.Kind.NODE_SILENT, 17, -1, "16 peers hear nothing " + MARKUP),
+              new Event(2, 0, Event.Kind.RECONFIGURED, 3, -1, "node:3 hands 9 primaries over")));
     }
     return request instanceof OperatorMessage.AskKey
         ? Fleets.partition(4711)
         : Fleets.status(4000, 80, 17);
   }
 
-  private void serve(Security security, Function<Request, Reply> managers) {
-    servers.add(
-        WebServer.start(
-            address,
-            security,
-            new Dashboard(managers.andThen(CompletableFuture::completedFuture))));
+  /** Every call of {@code append} takes 5 to 10 ms. */
+  private static Activity activity(long appends) {
+    TimeCounts times = new TimeCounts(List.of(0L, 0L, 0L, 0L, 0L, appends));
+    return new Activity(
+        7,
+        List.of(new MethodTimes("append" + MARKUP, times)),
+        List.of(new Activity.Load(1234, 97, 25_000, 75, CommitWaits.NONE)),
+        41,
+        List.of(new Activity.Size("partition 815", 73_000_000)),
+        System.currentTimeMillis() - Duration.ofMinutes(190).toMillis());
+  }
+
+  private Dashboard serve(Security security, Function<Request, Reply> managers) {
+    Dashboard dashboard = new Dashboard(managers.andThen(CompletableFuture::completedFuture));
+    servers.add(WebServer.start(address, security, dashboard));
+    return dashboard;
   }
 
   private String render(String picture, String fragment) throws IOException, InterruptedException {
@@ -136,17 +155,44 @@ class DashboardTest {
   }
 
   @Test
-  void rateAndLatencyArePlottedAtEachRefresh() throws Exception {
-    serve(Security.LOOPBACK, DashboardTest::fleetWithoutARack);
+  void aPageThatIsOpenedLateShowsTheLastHour() throws Exception {
+    AtomicLong appends = new AtomicLong();
+    Dashboard dashboard =
+        serve(
+            Security.LOOPBACK,
+            request ->
+                request instanceof OperatorMessage.AskActivity
+                    ? activity(appends.addAndGet(100))
+                    : fleetWithoutARack(request));
+    for (int minute = 1; minute <= 90; minute++) {
+      dashboard.sample(minute * 60_000L);
+    }
+
     String page = render("plots", "");
-    assertTrue(page.contains(" mean 4.2<") && page.contains(" longest 310<"));
-    // On a scale of 500 ms over 122 points.
+
+    for (String expected :
+        List.of(
+            " mean 4.2<",
+            " longest 310<",
+            "60 minutes ago",
+            "append&lt;img src=x&gt; 10<",
+            ">6,100<",
+            " median 41<",
+            ">97%<",
+            "node:3 hands 9 primaries over",
+            "partition 815",
+            "73 MB",
+            "3 h ago")) {
+      assertTrue(page.contains(expected), expected + " is not in " + page);
+    }
+    assertFalse(page.contains(MARKUP));
+    // 310 ms on a scale of 500 over 122 points, from the plot's left edge to its right.
     assertTrue(
-        Pattern.compile("series-1\" d=\"M6[0-3]\\d\\.\\d,54\\.4h0L638\\.0,54\\.4h0\"")
+        Pattern.compile("series-1\" d=\"M70\\.0,54\\.4h0(L[0-9.]+,54\\.4h0){59}L638\\.0,54\\.4h0\"")
             .matcher(page)
             .find(),
         page);
-    assertEquals(3, page.split("h0L638", -1).length - 1);
+    assertEquals(6, page.split("h0L638", -1).length - 1);
   }
 
   @Test

@@ -191,6 +191,11 @@ public final class Manager {
     return state.level();
   }
 
+  /** See {@link ClusterState#backupMillis}. */
+  public long backupMillis() {
+    return state.backupMillis();
+  }
+
   /**
    * The configuration, as applied here, of the stream with that number, or of that partition, which
    * may be its stream's. Null until the cluster is laid out.

@@ -38,6 +38,7 @@ import dev.understudy.protocol.RoleChange;
 import dev.understudy.protocol.Standby;
 import dev.understudy.protocol.StoredConfig;
 import dev.understudy.protocol.report.DiskUse;
+import dev.understudy.protocol.report.NodeFigures;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.report.Strain;
 import dev.understudy.protocol.wire.Levels;
@@ -509,6 +510,11 @@ public final class Node {
     @Override
     public @Nullable RoleChange roleNews() {
       return duties == null ? null : duties.news();
+    }
+
+    @Override
+    public @Nullable NodeFigures figures() {
+      return meter == null ? null : new NodeFigures(meter.takeTimes(), state.space().largest());
     }
 
     @Override

@@ -72,6 +72,10 @@ public final class ManagerRole implements ProcessRole, Observer {
               "Partitions that go on with their state on one disk.",
               status.alone())
           .gauge("feature_level", "The feature level that is enabled.", status.featureLevel())
+          .gauge(
+              "last_backup_timestamp_seconds",
+              "The last backup has every write from before this Unix time. It is 0 without one.",
+              manager.backupMillis() / 1e3)
           .gauge("nodes", "Registered nodes.", status.nodes())
           .gauge("nodes_up", "Nodes that are up.", status.nodesUp())
           .gauge(

@@ -6,9 +6,11 @@ import dev.understudy.node.calls.CallTimes;
 import dev.understudy.process.diagnosis.TimeHistogram;
 import dev.understudy.process.web.Metrics;
 import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.report.NodeFigures;
 import dev.understudy.service.call.CallPeek;
 import dev.understudy.service.events.EventQuery;
 import dev.understudy.service.schema.Schema;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -76,6 +78,14 @@ final class MethodMeters implements CallMeter {
   @Override
   public void explain(CallTimes call) {
     explainer.accept(call);
+  }
+
+  @Override
+  public List<NodeFigures.MethodTimes> takeTimes() {
+    return byId.values().stream()
+        .map(meter -> new NodeFigures.MethodTimes(meter.method, meter.times.takeNew()))
+        .filter(each -> each.times().total() > 0)
+        .toList();
   }
 
   private static Kind kindOf(Status status) {

@@ -10,6 +10,7 @@ import dev.understudy.protocol.wire.Levels;
 import dev.understudy.state.engine.Engine;
 import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,8 @@ public final class SpaceGauge {
 
   private static final long ALARM_GAP_NANOS = 60 * SECOND_NANOS;
   private static final int MOST_LISTED = 16;
+  private static final Comparator<Size> LARGEST_FIRST =
+      Comparator.comparingLong(Size::bytes).reversed().thenComparing(Size::partition);
 
   private final Environment env;
   private final NodeLog log;
@@ -147,6 +150,25 @@ public final class SpaceGauge {
     reclaimedAtNanos = env.nanos() + RECLAIM_NANOS;
   }
 
+  /** The replicas that the store counts most bytes for. */
+  public List<Size> largest() {
+    return largestOf(sizes.get(), 0, 1);
+  }
+
+  private static List<Size> largestOf(List<Size> all, double aboveBytes, double scale) {
+    // Sorting thousands would stop the loop for milliseconds.
+    PriorityQueue<Size> largest = new PriorityQueue<>(LARGEST_FIRST.reversed());
+    for (Size each : all) {
+      if (each.bytes() > aboveBytes && largest.add(each) && largest.size() > MOST_LISTED) {
+        largest.remove();
+      }
+    }
+    return largest.stream()
+        .sorted(LARGEST_FIRST)
+        .map(each -> new Size(each.partition(), (long) (scale * each.bytes())))
+        .toList();
+  }
+
   /** Null unless the disk tells its space. */
   public @Nullable DiskUse use() {
     if (space == null) {
@@ -164,13 +186,7 @@ public final class SpaceGauge {
       // Copies that had only begun may have lowered it, and no replica takes less than its rows.
       scale = Math.max(scale, Math.min(1, besideLog / weight));
     }
-    List<Size> largest =
-        counted.stream()
-            .filter(each -> each.bytes() > 2 * usual)
-            .sorted(Comparator.comparingLong(Size::bytes).reversed().thenComparing(Size::partition))
-            .limit(MOST_LISTED)
-            .map(each -> new Size(each.partition(), (long) (scale * each.bytes())))
-            .toList();
+    List<Size> largest = largestOf(counted, 2 * usual, scale);
     // On a roomy disk, rows can stay in the log for long. A small one would have to save them.
     long onlyInLog = Math.max(0, Math.min(engine.bytesOnceSaved(), space.usedBytes()) - besideLog);
     return new DiskUse(

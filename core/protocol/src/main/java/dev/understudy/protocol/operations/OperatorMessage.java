@@ -8,6 +8,7 @@ import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.Role;
 import dev.understudy.protocol.RoleChange;
 import dev.understudy.protocol.Standby;
+import dev.understudy.protocol.report.NodeFigures;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Family;
 import java.util.List;
@@ -50,6 +51,15 @@ public sealed interface OperatorMessage {
 
   /** Answered with the {@link Timeline}. */
   record AskTimeline() implements Request {}
+
+  /** Answered with the {@link Activity}. It needs level 3. */
+  record AskActivity() implements Request {}
+
+  /**
+   * A backup has every write from before that time. Answered with {@link Progress}. It needs level
+   * 3.
+   */
+  record NoteBackup(long wallMillis) implements Request {}
 
   /** Moves everything off a machine's nodes. Answered with {@link Progress} in replicas. */
   record Drain(int machine) implements Request {}
@@ -249,6 +259,28 @@ public sealed interface OperatorMessage {
   /** The next page starts at {@code nextNode}, which is {@link NodeIds#NONE} after the last. */
   record Nodes(List<NodeStatus> nodes, int nextNode) implements Reply {}
 
+  /**
+   * How busy and how quick the cluster is.
+   *
+   * @param methods all calls that the leader of that Raft term has heard of
+   * @param backupMillis that of the latest {@link NoteBackup}, or 0
+   */
+  record Activity(
+      long term,
+      List<NodeFigures.MethodTimes> methods,
+      List<Load> busiestNodes,
+      int medianBusyPercent,
+      List<Size> largest,
+      long backupMillis)
+      implements Reply {
+    /** It leads so many partitions, and its busiest thread has work for that share of the time. */
+    public record Load(
+        int node, int busyPercent, long requestsPerSecond, int primaries, CommitWaits waits) {}
+
+    /** Of one replica of a partition or a stream. */
+    public record Size(String name, long bytes) {}
+  }
+
   /** Newest first. */
   record History(List<Event> events) implements Reply {}
 
@@ -329,5 +361,8 @@ public sealed interface OperatorMessage {
           .with(61, RoleChanged.class)
           .with(70, AcceptClocks.class)
           .with(80, AskTimeline.class)
-          .with(81, Timeline.class);
+          .with(81, Timeline.class)
+          .with(82, AskActivity.class)
+          .with(83, Activity.class)
+          .with(84, NoteBackup.class);
 }

@@ -226,7 +226,8 @@ public sealed interface ReportMessage {
       CommitWaits commitWaits,
       List<Holdback> holdbacks,
       @Nullable RoleChange roleNews,
-      int olderReadersLevel)
+      int olderReadersLevel,
+      @Nullable NodeFigures figures)
       implements ReportMessage {}
 
   /** The report's damage is committed. The managers' ids stand in the node field. */

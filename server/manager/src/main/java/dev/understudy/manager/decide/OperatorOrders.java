@@ -76,6 +76,14 @@ public final class OperatorOrders {
         });
   }
 
+  public void noteBackup(long wallMillis, Runnable then) {
+    errands.accept(
+        round -> {
+          round.batch.backupMillis = Math.max(round.batch.backupMillis, wallMillis);
+          round.afterCommit.add(then);
+        });
+  }
+
   /** Calls back after a commit, which only a true leader can make. */
   public void changeRole(RoleChange change, Runnable then) {
     errands.accept(round -> changeRoleIf(change::isDueIn, change, round));

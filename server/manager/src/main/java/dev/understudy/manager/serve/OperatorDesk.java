@@ -40,6 +40,7 @@ public final class OperatorDesk {
   private final ForgottenHistories forgotten;
   private final WriteOffs writeOffs;
   private final RestartTurns turns;
+  private final ActivityView activity;
 
   public OperatorDesk(
       ClusterState state,
@@ -60,6 +61,7 @@ public final class OperatorDesk {
     forgotten = new ForgottenHistories(state, fleet, orders, inspector);
     writeOffs = new WriteOffs(state, agenda, fleet, orders, view);
     turns = new RestartTurns(agenda.now());
+    activity = new ActivityView(state, fleet);
   }
 
   public StatusView view() {
@@ -67,6 +69,7 @@ public final class OperatorDesk {
   }
 
   public void onReport(NodeView node, ReportMessage.Report report) {
+    activity.onReport(report);
     forgotten.onReport(report);
     recoveries.onReport(node);
     if (report.roleNews() != null && state.level() >= Levels.SECOND) {
@@ -93,6 +96,10 @@ public final class OperatorDesk {
       reply.accept(view.nodes(ask));
     } else if (request instanceof OperatorMessage.AskHistory ask) {
       reply.accept(view.history(ask));
+    } else if (request instanceof OperatorMessage.AskActivity) {
+      reply.accept(activity.activity(raft.term()));
+    } else if (request instanceof OperatorMessage.NoteBackup note) {
+      orders.noteBackup(note.wallMillis(), () -> reply.accept(new Progress(true, 0, "noted")));
     } else if (request instanceof OperatorMessage.Drain drain) {
       drain(drain.machine(), reply, nodes -> reply.accept(drained(nodes, "drained")));
     } else if (request instanceof OperatorMessage.Resume resume) {

@@ -74,6 +74,7 @@ public final class ClusterState {
   private long reconfigurations;
   private int level = Levels.FIRST;
   private Role role = Role.UNKNOWN;
+  private long backupMillis;
 
   /** Hears of changes as they are applied. */
   public interface Listener {
@@ -128,6 +129,7 @@ public final class ClusterState {
     }
     nextStream = Math.max(nextStream, batch.nextStream);
     level = Math.max(level, batch.level);
+    backupMillis = batch.backupMillis == 0 ? backupMillis : batch.backupMillis;
     schemas.addAll(batch.newSchemas);
     batch.nodes.forEach(this::putNode);
     if (batch.enabledSchema.length > 0) {
@@ -631,6 +633,11 @@ public final class ClusterState {
   /** The enabled feature level. */
   public int level() {
     return level;
+  }
+
+  /** The backup that ended last has every write from before this time. It is 0 if there is none. */
+  public long backupMillis() {
+    return backupMillis;
   }
 
   public Role role() {

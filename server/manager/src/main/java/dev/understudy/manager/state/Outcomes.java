@@ -92,6 +92,9 @@ public final class Outcomes {
   /** Null if it does not change. */
   public @Nullable Role role;
 
+  /** A backup has every write from before this time. It is 0 if it does not change. */
+  public long backupMillis;
+
   @Nullable Totals totals;
 
   /**
@@ -123,7 +126,8 @@ public final class Outcomes {
       List<Integer> zonesOfNodes,
       int level,
       @Nullable Role role,
-      List<Long> rebuildOrders) {
+      List<Long> rebuildOrders,
+      long backupMillis) {
     static final Codec<Rest> CODEC = Records.growing(Rest.class);
 
     /** It starts with its length, and the earlier layout with a number of notes, which is less. */
@@ -164,7 +168,8 @@ public final class Outcomes {
           List.of(),
           0,
           null,
-          List.of());
+          List.of(),
+          0);
     }
   }
 
@@ -196,6 +201,7 @@ public final class Outcomes {
         && versionFloor == 0
         && level == 0
         && role == null
+        && backupMillis == 0
         && heard.isEmpty()
         && seatedManagers.isEmpty()
         && !doubtsConfirmed
@@ -243,7 +249,8 @@ public final class Outcomes {
             nodes.stream().map(node -> node.rack().zone()).toList(),
             level,
             role,
-            rebuildOrders),
+            rebuildOrders,
+            backupMillis),
         out);
     return out.toBytes();
   }
@@ -274,6 +281,7 @@ public final class Outcomes {
       batch.doubt = rest.doubt();
       batch.level = rest.level();
       batch.role = rest.role();
+      batch.backupMillis = rest.backupMillis();
       batch.rebuildOrders.addAll(rest.rebuildOrders());
       batch.heard.addAll(rest.heard());
       batch.endedUnheard.addAll(rest.endedUnheard());

@@ -19,6 +19,7 @@ public final class Snapshot implements Iterator<byte[]> {
     Outcomes first = new Outcomes();
     first.plan = state.hasPlan() ? state.plan() : null;
     first.level = state.level();
+    first.backupMillis = state.backupMillis();
     first.nextStream = state.nextStreamIfAny();
     first.role = state.role().isKnown() ? state.role() : null;
     first.newSchemas.addAll(state.schemas);

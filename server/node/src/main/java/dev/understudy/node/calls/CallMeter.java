@@ -1,6 +1,8 @@
 package dev.understudy.node.calls;
 
 import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.report.NodeFigures;
+import java.util.List;
 
 /** Hears how each of a node's requests ended, for metrics. */
 public interface CallMeter {
@@ -15,4 +17,7 @@ public interface CallMeter {
   long slowNanos();
 
   void explain(CallTimes call);
+
+  /** Of the methods that have run since it was last asked. */
+  List<NodeFigures.MethodTimes> takeTimes();
 }

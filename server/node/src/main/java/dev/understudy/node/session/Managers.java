@@ -14,6 +14,7 @@ import dev.understudy.protocol.Standby;
 import dev.understudy.protocol.StoppedReplica;
 import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.operations.Span;
+import dev.understudy.protocol.report.NodeFigures;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.report.Strain;
 import java.util.List;
@@ -203,6 +204,11 @@ public interface Managers {
 
     /** What the managers have yet to hear of the role. */
     default @Nullable RoleChange roleNews() {
+      return null;
+    }
+
+    /** Null unless its calls are metered. It starts a new period. */
+    default @Nullable NodeFigures figures() {
       return null;
     }
 

@@ -180,7 +180,8 @@ final class Reporter {
             commits.report(env.nanos()),
             state.holdbacks().all(),
             node.roleNews(),
-            node.olderReadersLevel());
+            node.olderReadersLevel(),
+            node.figures());
     group.reach().check();
     (unanswered > 0 ? group.all() : group.leaderOrAll()).forEach(link -> link.ask(report));
     unanswered++;

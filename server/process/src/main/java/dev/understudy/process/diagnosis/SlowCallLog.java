@@ -2,9 +2,9 @@ package dev.understudy.process.diagnosis;
 
 import dev.understudy.node.calls.CallTimes;
 import dev.understudy.node.replica.protocol.SyncTimes;
+import dev.understudy.process.support.Json;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.NodeIds;
-import dev.understudy.service.encoding.Scalars;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -49,7 +49,7 @@ final class SlowCallLog {
     }
     if (names.key() != null) {
       String shown = names.key().substring(0, Math.min(LONGEST_KEY, names.key().length()));
-      line.append(", key ").append(Scalars.quote(shown));
+      line.append(", key ").append(Json.escaped(shown));
     }
     if (call.trace() != null) {
       line.append(", trace ").append(call.trace().traceId());
