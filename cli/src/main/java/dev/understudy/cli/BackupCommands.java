@@ -42,7 +42,7 @@ final class BackupCommands {
 
   /** A command that talks to the partitions themselves. */
   abstract static class OnPartitions implements Callable<Integer> {
-    @Mixin private ClusterOptions options = new ClusterOptions();
+    @Mixin ClusterOptions options = new ClusterOptions();
 
     @Option(
         names = "--timeout",

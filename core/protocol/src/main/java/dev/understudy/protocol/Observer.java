@@ -60,6 +60,11 @@ public interface Observer {
   /** The node finished receiving a full copy. */
   default void onCopied(int partition, long bytes) {}
 
+  /** Any thread may ask. */
+  default MeterSink meters() {
+    return MeterSink.NONE;
+  }
+
   /** A manager received or sent this many messages, other than Raft's own. */
   default void onManagerMessages(int count) {}
 }

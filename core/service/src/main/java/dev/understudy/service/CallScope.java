@@ -1,5 +1,6 @@
 package dev.understudy.service;
 
+import dev.understudy.protocol.MeterSink;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,8 @@ public final class CallScope {
   public interface Call {
     /** Its method, partition and request id. */
     String context();
+
+    MeterSink meters();
 
     /** Has the task run at its end, unless it fails. */
     void unlessItFails(Runnable task);

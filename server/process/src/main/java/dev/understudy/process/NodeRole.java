@@ -11,6 +11,7 @@ import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.GroupLag;
 import dev.understudy.protocol.KeyLoad;
 import dev.understudy.protocol.LaterCalls;
+import dev.understudy.protocol.MeterSink;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Standby;
@@ -32,7 +33,7 @@ public final class NodeRole implements ProcessRole, Observer {
   private final MethodMeters meters;
   private final int id;
   private final Schema schema;
-  private @Nullable Diagnosis diagnosis;
+  private volatile @Nullable Diagnosis diagnosis;
   private long copies;
   private long copiedBytes;
 
@@ -57,6 +58,12 @@ public final class NodeRole implements ProcessRole, Observer {
   public void explainCalls(Diagnosis ofThisProcess) {
     diagnosis = ofThisProcess;
     meters.explainCalls(ofThisProcess.slowNanos(), ofThisProcess.forLoop(id, schema));
+  }
+
+  @Override
+  public MeterSink meters() {
+    Diagnosis known = diagnosis;
+    return known == null ? MeterSink.NONE : known.meters();
   }
 
   /** Nothing here needs the entries, so they are not decoded. */

@@ -2,8 +2,8 @@ package dev.understudy.process.diagnosis;
 
 import dev.understudy.node.calls.CallTimes;
 import dev.understudy.process.web.Metrics;
+import dev.understudy.protocol.MeterSink;
 import dev.understudy.protocol.NodeIds;
-import dev.understudy.service.ServiceMeters;
 import dev.understudy.service.schema.Schema;
 import dev.understudy.workload.scenario.Settings;
 import java.util.function.Consumer;
@@ -27,7 +27,10 @@ public final class Diagnosis {
     showsKeys = settings.flag("log_keys", false);
     String collector = settings.text("traces_to", "");
     spans = collector.isEmpty() ? null : new Spans(collector, process);
-    ServiceMeters.recordInto(series);
+  }
+
+  public MeterSink meters() {
+    return series;
   }
 
   public long slowNanos() {

@@ -1,14 +1,14 @@
 package dev.understudy.process.diagnosis;
 
 import dev.understudy.process.web.Metrics;
-import dev.understudy.service.ServiceMeters;
+import dev.understudy.protocol.MeterSink;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 
 /** The counters and timers that a node's services have recorded. */
-public final class ServiceSeries implements ServiceMeters.Sink {
+public final class ServiceSeries implements MeterSink {
   static final int MOST_NAMES = 200;
   private static final String OTHER = "(other)";
 

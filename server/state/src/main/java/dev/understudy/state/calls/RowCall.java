@@ -2,6 +2,7 @@ package dev.understudy.state.calls;
 
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.Effect;
+import dev.understudy.protocol.MeterSink;
 import dev.understudy.service.CallScope;
 import dev.understudy.service.ClassReloads;
 import dev.understudy.service.Service;
@@ -115,6 +116,11 @@ abstract class RowCall extends Invocation implements CallScope.Call {
   public final String context() {
     Request running = request();
     return running == null ? "partition " + runner.partition : runner.contextOf(running);
+  }
+
+  @Override
+  public final MeterSink meters() {
+    return runner.shared.host.observer().meters();
   }
 
   @Override
