@@ -10,7 +10,7 @@ import java.util.function.Consumer;
  * one key to another take effect in the order in which they were sent. If its call throws or is
  * dropped, it changes nothing and is kept for an operator, and later messages go on.
  *
- * @param <S> the service's interface
+ * @param <S> the interface of this service, or of another that is hosted with it
  */
 public interface Outbox<S> {
   /**

@@ -96,7 +96,7 @@ final class CallCommand implements Callable<Integer> {
     try (Connection cluster =
         Connection.connect(options.managers(), options.security(Rights.CLIENT), settings)) {
       if (!service.isInbox()) {
-        cluster.service(service.bind().contract().type());
+        service.bind().contracts().forEach(each -> cluster.service(each.type()));
       }
       if (newId) {
         String fresh = cluster.newId().toString();
@@ -115,7 +115,7 @@ final class CallCommand implements Callable<Integer> {
   private @Nullable Object invoke(Connection cluster, @Nullable RequestId given) {
     Schema schema = cluster.schema();
     if (words.isEmpty()) {
-      StringBuilder text = new StringBuilder("name a method of " + schema.name() + ":");
+      StringBuilder text = new StringBuilder("name a method of " + schema.names() + ":");
       schema.methods().forEach(method -> text.append("\n  ").append(method));
       throw new IllegalArgumentException(text.toString());
     }

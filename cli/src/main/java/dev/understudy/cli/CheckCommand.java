@@ -33,7 +33,7 @@ final class CheckCommand implements Callable<Integer> {
     for (Path file : files) {
       Verdict verdict =
           Checker.checkFile(
-              file, service.implementation(), service.settings(), workload.workload(service));
+              file, service.implementations(), service.settings(), workload.workload(service));
       if (verdict.requests() == 0) {
         // A load that was killed leaves such a file, and it must not pass for a checked one.
         throw new IllegalArgumentException(file + ": it has no requests; did its run end?");

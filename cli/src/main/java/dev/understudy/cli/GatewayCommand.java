@@ -98,14 +98,14 @@ final class GatewayCommand implements Callable<Integer> {
   /** Ends only if a client fails. */
   private int serve(List<Connection> clients, Address address, Security security) {
     if (!service.isInbox()) {
-      clients.get(0).service(service.bind().contract().type());
+      service.bind().contracts().forEach(each -> clients.get(0).service(each.type()));
     }
     WriteDefaults defaults = new WriteDefaults(allowWritesWithoutId, allowUnorderedWrites);
     try (Gateway gateway =
         new Gateway(clients, address, security, Gateway.Limits.of(maxConnections, defaults))) {
       Termination.before(() -> drain(gateway));
       System.out.printf(
-          "Serving %s at %s:%s%n", clients.get(0).schema().name(), host, gateway.port());
+          "Serving %s at %s:%s%n", clients.get(0).schema().names(), host, gateway.port());
       CompletableFuture<?>[] ends =
           clients.stream().map(Connection::stopped).toArray(CompletableFuture<?>[]::new);
       String reason = CompletableFuture.anyOf(ends).join().toString();

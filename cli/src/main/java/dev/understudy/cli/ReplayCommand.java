@@ -164,7 +164,7 @@ final class ReplayCommand implements Callable<Integer> {
     unchecked += outcome.verdict() instanceof ReplayedCall.Unchecked ? 1 : 0;
     Signature method;
     try {
-      method = service.contract().methodOf(call).signature();
+      method = service.description().methodOf(call);
     } catch (MalformedException unknown) {
       throw new Failure(
           "request %s at entry %d calls a method that this version lacks"

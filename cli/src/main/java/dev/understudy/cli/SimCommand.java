@@ -4,6 +4,7 @@ import dev.understudy.cli.options.OutputOptions;
 import dev.understudy.process.options.ServiceOptions;
 import dev.understudy.process.options.TuningOptions;
 import dev.understudy.process.support.Ranges;
+import dev.understudy.service.Services;
 import dev.understudy.settings.OtherBuild;
 import dev.understudy.simulation.Simulation;
 import dev.understudy.simulation.Subject;
@@ -133,11 +134,14 @@ final class SimCommand implements Callable<Integer> {
   }
 
   private Subject subject() {
-    Class<?> latest = service.implementation();
+    List<Class<?>> latest = service.implementations();
     Class<?> requests = workload == null ? null : service.load(workload);
     return upgradeFrom == null
         ? Subject.of(latest, service.settings(), requests)
-        : Subject.of(OtherBuild.load(latest, upgradeFrom), service.settings(), requests)
+        : Subject.of(
+                OtherBuild.load(latest, Services.loaderOf(latest), upgradeFrom),
+                service.settings(),
+                requests)
             .upgradedTo(latest);
   }
 }

@@ -2,6 +2,7 @@ package dev.understudy.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.understudy.api.Cursor;
 import dev.understudy.cli.options.ClusterOptions;
 import dev.understudy.cli.support.Failure;
@@ -16,6 +17,7 @@ import dev.understudy.remote.Feed;
 import dev.understudy.remote.RemoteEvents;
 import dev.understudy.runtime.disk.DurableFiles;
 import dev.understudy.service.EventType;
+import dev.understudy.service.encoding.TaggedValue;
 import dev.understudy.service.events.EventQuery;
 import java.io.ByteArrayOutputStream;
 import java.io.FileDescriptor;
@@ -64,7 +66,11 @@ final class WatchCommand implements Callable<Integer> {
   @Option(names = "--no-wait", description = "End once the events so far have been printed.")
   private boolean noWait;
 
-  private record Line(String key, String cursor, @Nullable Object event) {}
+  private record Line(
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) String service,
+      String key,
+      String cursor,
+      @Nullable Object event) {}
 
   @Override
   public Integer call() throws IOException {
@@ -179,6 +185,10 @@ final class WatchCommand implements Callable<Integer> {
     void print(List<Event<byte[]>> events) throws IOException {
       ByteArrayOutputStream lines = new ByteArrayOutputStream();
       for (Event<byte[]> event : events) {
+        TaggedValue tagged = TaggedValue.decode(event.value());
+        if (tagged.isErased()) {
+          continue;
+        }
         if (!type.holdsAllOf(event.value())) {
           type = type.orLater(cluster.schemaAtPrimaryOf(event.key()).join());
         }
@@ -188,7 +198,12 @@ final class WatchCommand implements Callable<Integer> {
                   .formatted(event.cursor()));
         }
         lines.write(
-            Json.utf8(new Line(event.key(), event.cursor().toString(), type.plain(event.value()))));
+            Json.utf8(
+                new Line(
+                    tagged.service(),
+                    event.key(),
+                    event.cursor().toString(),
+                    type.plain(event.value()))));
         lines.write('\n');
       }
       lines.writeTo(System.out);

@@ -1,7 +1,7 @@
 package dev.understudy.cli.backup;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.understudy.service.encoding.Names;
+import dev.understudy.service.encoding.ScopedName;
 import dev.understudy.service.rows.KeptMessage;
 import dev.understudy.service.rows.SystemGroups;
 import dev.understudy.service.rows.TimerRow;
@@ -41,7 +41,7 @@ public record CallLine(
     return new CallLine(
         partition,
         Objects.requireNonNull(SystemGroups.parse(group)).key(),
-        message == null ? Names.decode(name) : null,
+        message == null ? ScopedName.decode(name).name() : null,
         message == null ? Instant.ofEpochMilli(row.atMillis()).toString() : null,
         message == null ? null : textOf(message.from()),
         method == null ? null : method.name(),

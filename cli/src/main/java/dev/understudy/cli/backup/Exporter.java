@@ -1,10 +1,12 @@
 package dev.understudy.cli.backup;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.process.support.Json;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.EventType;
-import dev.understudy.service.encoding.Names;
+import dev.understudy.service.encoding.ScopedName;
+import dev.understudy.service.encoding.TaggedValue;
 import dev.understudy.service.events.EventRows;
 import dev.understudy.service.events.StoredEvent;
 import dev.understudy.service.rows.SystemGroups;
@@ -34,13 +36,33 @@ public final class Exporter {
   private final OutputStream out;
   private long rows;
 
-  private record Line(int partition, String group, byte[] key, byte[] value) {}
+  private record Line(
+      int partition,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) String service,
+      String group,
+      byte[] key,
+      byte[] value) {}
 
-  private record TableLine(int partition, String key, String table, byte[] row, byte[] value) {}
+  private record TableLine(
+      int partition,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) String service,
+      String key,
+      String table,
+      byte[] row,
+      byte[] value) {}
 
-  private record EventLine(int partition, String key, String cursor, @Nullable Object event) {}
+  private record EventLine(
+      int partition,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) String service,
+      String key,
+      String cursor,
+      @Nullable Object event) {}
 
-  private record KeyLine(int partition, String key, @Nullable Object state) {}
+  private record KeyLine(
+      int partition,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) String service,
+      String key,
+      @Nullable Object state) {}
 
   private record HeapLine(int partition, @Nullable Object state) {}
 
@@ -124,12 +146,14 @@ public final class Exporter {
   private List<? extends Record> linesOf(int partition, byte[] group, byte[] key, byte[] value) {
     SystemGroups.Space space = SystemGroups.spaceOf(group);
     if (space == null) {
-      return List.of(new Line(partition, Names.decode(group), key, value));
+      ScopedName name = ScopedName.decode(group);
+      return List.of(new Line(partition, name.service(), name.name(), key, value));
     }
     return switch (space) {
       case TABLE -> {
         SystemGroups.OfKey owner = ownerOf(group);
-        yield List.of(new TableLine(partition, owner.key(), owner.table(), key, value));
+        yield List.of(
+            new TableLine(partition, owner.service(), owner.key(), owner.table(), key, value));
       }
       case TIMERS ->
           List.of(CallLine.of(partitions.schema, partition, group, key, TimerRow.decode(value)));
@@ -138,9 +162,10 @@ public final class Exporter {
               .map(message -> CallLine.of(partitions.schema, partition, message))
               .toList();
       case SAVED_STATE -> {
-        Shape shape = Objects.requireNonNull(partitions.schema.keyState());
+        String service = ownerOf(group).service();
+        Shape shape = Objects.requireNonNull(partitions.schema.keyState(service));
         Object state = decode(shape, KeyMachine.stateIn(value));
-        yield List.of(new KeyLine(partition, ownerOf(group).key(), state));
+        yield List.of(new KeyLine(partition, service, ownerOf(group).key(), state));
       }
       case DUE, BACKLOGS, RECEIVED, SETBACKS, CONSUMERS, ERASED -> List.of();
       case FEED, JOBS, IMPORTS, MIRRORED, MIRRORED_OUTBOX, MIRRORED_SETTLED -> List.of();
@@ -149,8 +174,15 @@ public final class Exporter {
           yield List.of();
         }
         StoredEvent event = EventRows.eventIn(ownerOf(group).key(), key, value).event();
-        Object plain = decode(EventType.of(partitions.schema).shape(), event.value());
-        yield List.of(new EventLine(partition, event.key(), event.cursor().toString(), plain));
+        TaggedValue tagged = TaggedValue.decode(event.value());
+        if (tagged.isErased()) {
+          yield List.of();
+        }
+        Object plain =
+            decode(EventType.of(partitions.schema).shapeIn(tagged.service()), tagged.value());
+        yield List.of(
+            new EventLine(
+                partition, tagged.service(), event.key(), event.cursor().toString(), plain));
       }
     };
   }

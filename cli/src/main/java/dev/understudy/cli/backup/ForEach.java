@@ -3,8 +3,10 @@ package dev.understudy.cli.backup;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.ProgressLine;
 import dev.understudy.process.support.Json;
+import dev.understudy.service.erasure.RowServices;
 import dev.understudy.service.events.EventRows;
 import dev.understudy.service.rows.SystemGroups;
+import dev.understudy.service.schema.Schema;
 import dev.understudy.service.schema.Signature;
 import dev.understudy.state.owners.Owners;
 import dev.understudy.state.reach.KeyJob;
@@ -20,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Lists every key that has rows, and then runs a {@link KeyJob} for them. */
 public final class ForEach implements KeyJob.Listener {
@@ -145,7 +148,7 @@ public final class ForEach implements KeyJob.Listener {
           if (SystemGroups.spaceOf(group) == SystemGroups.Space.EVENTS && !EventRows.isEvent(row)) {
             return;
           }
-          String key = owners.keyOf(group, partition);
+          String key = keyOf(group, row, value, partition);
           if (key != null
               && groups.add(KeyLists.rankOf(key), group)
               && !method.key(callFor(key)).equals(key)) {
@@ -153,6 +156,18 @@ public final class ForEach implements KeyJob.Listener {
                 "%s cannot take the key %s".formatted(method, Json.escaped(key)));
           }
         });
+  }
+
+  /** Null for a row that does not belong to a key of the method's service. */
+  private @Nullable String keyOf(byte[] group, byte[] row, byte[] value, int partition) {
+    Schema schema = partitions.schema;
+    boolean isOfPartition =
+        SystemGroups.parse(group) == null && SystemGroups.spaceOf(group) != null;
+    return isOfPartition
+            || (!schema.addedServices().isEmpty()
+                && !RowServices.of(schema, group, row, value).equals(schema.serviceOf(method)))
+        ? null
+        : owners.keyOf(group, partition);
   }
 
   @Override

@@ -84,7 +84,7 @@ public final class StandbyOperations {
       }
     }
     List<Position> ends = found.stream().map(Station::position).toList();
-    if (!isWhole && !cluster.schema.groupsAreKeys() && cluster.schema.keyState() == null) {
+    if (!isWhole && !cluster.schema.hasOnlyRowsOfKeys()) {
       requireOwners(source, ends, scratch, copiesAtOnce);
     }
     CompletableFuture<String> failure = new CompletableFuture<>();
@@ -156,7 +156,7 @@ public final class StandbyOperations {
 
   /** It is called on the loop, which the check needs and so must not block. */
   private void checkKeys(Path scratch, Runnable passed, Consumer<String> refused) {
-    if (cluster.schema.keyState() == null) {
+    if (!cluster.schema.hasKeyState()) {
       passed.run();
       return;
     }

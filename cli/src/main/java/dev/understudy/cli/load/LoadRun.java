@@ -62,7 +62,8 @@ public final class LoadRun implements AutoCloseable {
   private @Nullable ClusterLog log;
 
   /** What to send, and the class that models the answers, with the cluster's own settings. */
-  public record Source(Class<?> implementation, Map<String, String> settings, Workload workload) {}
+  public record Source(
+      List<Class<?>> implementations, Map<String, String> settings, Workload workload) {}
 
   private record Lane(RealEnvironment loop, LoadDriver driver) {}
 
@@ -91,14 +92,16 @@ public final class LoadRun implements AutoCloseable {
     List<Seat> seats = new ArrayList<>(List.of(seat(0, managers, security, faulty)));
     awaitReady(seats.get(0));
     Schema hosted = Schema.decode(seats.get(0).loop().call(seats.get(0).client()::schema).join());
-    if (!Services.bind(source.implementation(), source.settings())
+    if (!Services.bind(source.implementations(), source.settings())
         .description()
-        .name()
-        .equals(hosted.name())) {
+        .names()
+        .equals(hosted.names())) {
       throw new IllegalArgumentException(
-          "the cluster hosts " + hosted.name() + ": name its class with --service and --classpath");
+          "the cluster hosts "
+              + hosted.names()
+              + ": name its class with --service and --classpath");
     }
-    service = Services.bind(source.implementation(), hosted.settingValues());
+    service = Services.bind(source.implementations(), hosted.settingValues());
     load = new Load(scenario, service, source.workload(), part, seed);
     for (int index = 1; index < load.clients(); index++) {
       seats.add(seat(index, managers, security, faulty));

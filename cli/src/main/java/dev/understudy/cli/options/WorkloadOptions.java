@@ -24,6 +24,6 @@ public final class WorkloadOptions {
 
   public LoadRun.Source source(ServiceOptions options) {
 
-    return new LoadRun.Source(options.implementation(), options.settings(), workload(options));
+    return new LoadRun.Source(options.implementations(), options.settings(), workload(options));
   }
 }

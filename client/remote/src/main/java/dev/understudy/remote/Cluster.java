@@ -13,6 +13,7 @@ import dev.understudy.service.schema.Schema;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,9 +59,9 @@ public final class Cluster implements AutoCloseable {
   }
 
   /**
-   * The typed client of the hosted service.
+   * The typed client of a hosted service.
    *
-   * @throws IllegalArgumentException if the cluster hosts another service, or an incompatible
+   * @throws IllegalArgumentException if the cluster does not host it, or hosts an incompatible
    *     version of it
    */
   public <S> Remote<S> service(Class<S> type) {
@@ -68,25 +69,43 @@ public final class Cluster implements AutoCloseable {
   }
 
   /**
-   * The events of the hosted service.
+   * The events of the hosted service that has this type of them.
    *
    * @param type that in its {@code Events<E>}, of any version
    * @throws IllegalArgumentException if it has none, or they are of another type
    * @throws CallFailedException if it had none, and no manager tells whether it has been upgraded
    */
   public <E> RemoteEvents<E> events(Class<E> type) {
-    Schema hosted = connection.schema();
-    if (!EventType.isIn(hosted)) {
-      hosted =
+    return events(hosted -> EventType.of(hosted).serviceWith(type), type);
+  }
+
+  /** The same for one of several services, if their events could be taken for each other. */
+  public <E> RemoteEvents<E> events(Class<?> service, Class<E> type) {
+    return events(hosted -> Remote.serviceOf(service, hosted), type);
+  }
+
+  private <E> RemoteEvents<E> events(Function<Schema, String> choice, Class<E> type) {
+    Function<Schema, RemoteEvents<E>> reader =
+        hosted ->
+            new RemoteEvents<>(
+                connection,
+                EventDecoder.of(connection, choice.apply(hosted), type, EventType.of(hosted)));
+    Schema known = connection.schema();
+    try {
+      return reader.apply(known);
+    } catch (IllegalArgumentException unfit) {
+      // The cluster may have been upgraded since.
+      return reader.apply(
           connection
               .freshSchema()
               .orElseThrow(
                   () ->
-                      new CallFailedException(
-                          Outcome.REFUSED,
-                          "the service had no events, and no manager has said whether it has any now"));
+                      EventType.isIn(known)
+                          ? unfit
+                          : new CallFailedException(
+                              Outcome.REFUSED,
+                              "the service had no events, and no manager has said whether it has any now")));
     }
-    return new RemoteEvents<>(connection, EventDecoder.of(connection, type, EventType.of(hosted)));
   }
 
   /** An id that can be written down, and retried from any process until it expires. */

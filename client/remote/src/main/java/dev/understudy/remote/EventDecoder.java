@@ -6,6 +6,7 @@ import dev.understudy.service.EventType;
 import dev.understudy.service.events.StoredEvent;
 import dev.understudy.service.schema.Schema;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -19,41 +20,59 @@ import org.jspecify.annotations.Nullable;
 final class EventDecoder<E> {
   private final Connection cluster;
   private final Class<E> type;
+
+  /** The one whose events it takes, or null for all. */
+  final @Nullable String service;
+
   private final Function<byte[], E> decoder;
 
   /** The fullest that the class has been compared with, or null once that has had all of it. */
   private @Nullable EventType compared;
 
   static EventDecoder<byte[]> leavingEncoded(Connection cluster) {
-    return new EventDecoder<>(cluster, byte[].class, Function.identity());
+    return new EventDecoder<>(cluster, null, byte[].class, Function.identity());
   }
 
   /** Throws {@link IllegalArgumentException} unless the class is a version of the hosted type. */
-  static <E> EventDecoder<E> of(Connection cluster, Class<E> type, EventType hosted) {
-    EventDecoder<E> events = new EventDecoder<>(cluster, type, hosted.decoderAs(type));
+  static <E> EventDecoder<E> of(
+      Connection cluster, String service, Class<E> type, EventType hosted) {
+    EventDecoder<E> events =
+        new EventDecoder<>(cluster, service, type, hosted.decoderAs(service, type));
     events.onAgreed(hosted);
     return events;
   }
 
-  private EventDecoder(Connection cluster, Class<E> type, Function<byte[], E> decoder) {
+  private EventDecoder(
+      Connection cluster, @Nullable String service, Class<E> type, Function<byte[], E> decoder) {
+    this.service = service;
     this.cluster = cluster;
     this.type = type;
     this.decoder = decoder;
   }
 
   private void onAgreed(EventType hosted) {
-    compared = hosted.hasAllOf(type) ? null : hosted;
+    compared = hosted.hasAllOf(Objects.requireNonNull(service), type) ? null : hosted;
   }
 
   private void compareWith(Schema schema) {
     if (compared != null) {
       EventType later = compared.orLater(schema);
-      String objection = later.objectionTo(type);
+      String objection = later.objectionTo(Objects.requireNonNull(service), type);
       if (objection != null) {
         throw new CallFailedException(Outcome.REFUSED, objection);
       }
       onAgreed(later);
     }
+  }
+
+  /** A key's events are those of all services, and a reader passes over the others'. */
+  boolean takes(StoredEvent event) {
+    return service == null || EventType.isOf(service, event.value());
+  }
+
+  /** Whether there are events, and it takes none of them. */
+  boolean passesOver(List<StoredEvent> events) {
+    return !events.isEmpty() && events.stream().noneMatch(this::takes);
   }
 
   private boolean mayRead(StoredEvent event) {
@@ -70,7 +89,7 @@ final class EventDecoder<E> {
       List<StoredEvent> events,
       boolean waits,
       Function<List<Event<E>>, R> result) {
-    new Decoding<>(future, events, waits, result).goOn();
+    new Decoding<>(future, events.stream().filter(this::takes).toList(), waits, result).goOn();
   }
 
   private final class Decoding<R> {

@@ -21,6 +21,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -176,7 +177,8 @@ public final class GroupConsumer implements AutoCloseable {
     private final EventDecoder<E> decoder;
     private final EventHandler<E> handler;
 
-    private record Item<E>(Taken taken, CompletableFuture<E> value) {}
+    /** It has no value if the event is of another service. */
+    private record Item<E>(Taken taken, CompletableFuture<List<Event<E>>> value) {}
 
     Handling(EventDecoder<E> decoder, EventHandler<E> handler) {
       this.decoder = decoder;
@@ -188,8 +190,8 @@ public final class GroupConsumer implements AutoCloseable {
       isWaiting = false;
       Map<String, List<Item<E>>> runs = new LinkedHashMap<>();
       for (Taken each : isStopping ? List.<Taken>of() : events) {
-        CompletableFuture<E> value = new CompletableFuture<>();
-        decoder.settle(value, List.of(each.event), true, one -> one.get(0).value());
+        CompletableFuture<List<Event<E>>> value = new CompletableFuture<>();
+        decoder.settle(value, List.of(each.event), true, Function.identity());
         runs.computeIfAbsent(each.event.key(), key -> new ArrayList<>(1))
             .add(new Item<>(each, value));
         heldEvents++;
@@ -222,8 +224,9 @@ public final class GroupConsumer implements AutoCloseable {
 
     private boolean call(Item<E> item) throws Exception {
       Taken taken = item.taken;
-      handler.handle(
-          new Delivery<>(taken.id.toString(), taken.event.key(), item.value.join(), taken.attempt));
+      for (Event<E> own : item.value.join()) {
+        handler.handle(new Delivery<>(taken.id.toString(), own.key(), own.value(), taken.attempt));
+      }
       return true;
     }
 

@@ -6,6 +6,7 @@ import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.call.Contract;
 import dev.understudy.service.call.TypedMethod;
+import dev.understudy.service.schema.ParameterNames;
 import dev.understudy.service.schema.Schema;
 import java.lang.reflect.Array;
 import java.lang.reflect.InvocationHandler;
@@ -60,12 +61,16 @@ public final class Remote<S> {
   Remote(Connection cluster, Class<S> type) {
     this.cluster = cluster;
     this.type = type;
-    Contract contract = Contract.of(type);
-    Schema hosted = cluster.schema();
-    if (!hosted.name().equals(type.getSimpleName())) {
-      throw new IllegalArgumentException(
-          "the cluster hosts " + hosted.name() + ", not " + type.getSimpleName());
-    }
+    Contract declared = Contract.of(type);
+    Schema known = cluster.schema();
+    // It may have been added since.
+    Schema hosted =
+        known.serviceNamed(type.getSimpleName()) != null
+            ? known
+            : cluster.freshSchema().orElse(known);
+    String service = serviceOf(type, hosted);
+    Contract contract =
+        service.isEmpty() ? declared : Contract.of(service, type, ParameterNames::of);
     for (TypedMethod method : contract.methods()) {
       String mismatch = EarlyMethod.mismatch(hosted, method.signature());
       if (mismatch != null) {
@@ -81,6 +86,15 @@ public final class Remote<S> {
       }
     }
     blocking = proxy(type, new Blocking(null));
+  }
+
+  static String serviceOf(Class<?> type, Schema hosted) {
+    String service = hosted.serviceNamed(type.getSimpleName());
+    if (service == null) {
+      throw new IllegalArgumentException(
+          "the cluster hosts " + hosted.names() + ", not " + type.getSimpleName());
+    }
+    return service;
   }
 
   private CompletableFuture<?> submit(Recorder<S> recorder, @Nullable RequestId id) {

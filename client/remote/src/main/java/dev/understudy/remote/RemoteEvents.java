@@ -8,7 +8,10 @@ import dev.understudy.service.consumers.GroupCommand;
 import dev.understudy.service.consumers.GroupSettings;
 import dev.understudy.service.events.EventPage;
 import dev.understudy.service.events.EventQuery;
+import dev.understudy.service.events.StoredEvent;
+import dev.understudy.service.schema.Schema;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -55,7 +58,10 @@ public final class RemoteEvents<E> {
    */
   public CompletableFuture<List<Event<E>>> read(String key, Cursor after, int limit) {
     return ask(
-        key, after, (watches, then) -> watches.read(key, after, limit, then), givingEvents(false));
+        key,
+        after,
+        (watches, then) -> watches.read(key, after, limit, then),
+        givingEvents(false, behind -> read(key, behind, limit)));
   }
 
   /** Waits for events behind a cursor, through any outage, until the future is cancelled. */
@@ -64,7 +70,7 @@ public final class RemoteEvents<E> {
         key,
         after,
         (watches, then) -> watches.await(key, after, EventQuery.MOST_EVENTS, then),
-        givingEvents(true));
+        givingEvents(true, behind -> next(key, behind)));
   }
 
   /**
@@ -84,12 +90,16 @@ public final class RemoteEvents<E> {
   /**
    * Runs a handler for the events of all keys, shared with the group's other consumers. Each event
    * comes at least once, and only after the earlier ones of its key were handled or set aside. A
-   * group that does not exist is created first, at the oldest event that is kept.
+   * group that does not exist is created first, at the oldest event that is kept. That of an added
+   * service is named {@code INTERFACE.NAME}.
    *
    * @param threads how many keys this consumer handles at once
    * @throws CallFailedException if the cluster cannot say that the group exists
    */
-  public GroupConsumer consume(String group, int threads, EventHandler<E> handler) {
+  public GroupConsumer consume(String name, int threads, EventHandler<E> handler) {
+    // Two services' consumers in one group would each pass over what the other waits for.
+    String group = Schema.qualified(Objects.requireNonNullElse(decoder.service, ""), name);
+    GroupCommand.requireName(name);
     GroupCommand.requireName(group);
     if (threads < 1) {
       throw new IllegalArgumentException("a consumer needs at least one thread");
@@ -187,8 +197,25 @@ public final class RemoteEvents<E> {
     future.complete(page.latest());
   }
 
-  private BiConsumer<EventPage, CompletableFuture<List<Event<E>>>> givingEvents(boolean waits) {
-    return (page, future) -> decoder.settle(future, page.events(), waits, Function.identity());
+  private BiConsumer<EventPage, CompletableFuture<List<Event<E>>>> givingEvents(
+      boolean waits, Function<Cursor, CompletableFuture<List<Event<E>>>> again) {
+    return (page, future) -> {
+      List<StoredEvent> found = page.events();
+      if (!decoder.passesOver(found)) {
+        decoder.settle(future, found, waits, Function.identity());
+        return;
+      }
+      CompletableFuture<List<Event<E>>> further = again.apply(found.get(found.size() - 1).cursor());
+      future.whenComplete((events, failure) -> further.cancel(false));
+      further.whenComplete(
+          (events, failure) -> {
+            if (failure == null) {
+              future.complete(events);
+            } else {
+              future.completeExceptionally(failure);
+            }
+          });
+    };
   }
 
   private final class Watch {

@@ -1,133 +1,80 @@
 package dev.understudy.service;
 
-import dev.understudy.api.Eraser;
-import dev.understudy.api.GroupsAreKeys;
-import dev.understudy.api.HeapState;
-import dev.understudy.api.KeyState;
-import dev.understudy.api.Migrates;
-import dev.understudy.api.SameParameterOrder;
 import dev.understudy.api.Store;
 import dev.understudy.protocol.wire.Decoder;
-import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.call.CommandHeader;
 import dev.understudy.service.call.Contract;
 import dev.understudy.service.call.TypedMethod;
-import dev.understudy.service.encoding.JavaType;
-import dev.understudy.service.encoding.SpareRoom;
-import dev.understudy.service.rows.KeyedStore;
-import dev.understudy.service.saved.StateCheck;
-import dev.understudy.service.saved.StateCodec;
-import dev.understudy.service.schema.RowGuard;
+import dev.understudy.service.rows.ServiceStore;
 import dev.understudy.service.schema.Schema;
 import dev.understudy.service.schema.SchemaGate;
-import dev.understudy.service.schema.StoredType;
-import java.util.ArrayList;
-import java.util.Collections;
+import dev.understudy.service.schema.Signature;
 import java.util.List;
-import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
-/** A class and its annotated interface, as a byte-level service. See {@link Services#bind}. */
+/** The classes of one deployment, as one byte-level service. See {@link Services#bind}. */
 public final class BoundService implements Service {
-  /** What a usual write adds to a saved state, at most. */
-  private static final int GROWTH_BYTES = 384;
+  /** The first service, and then the added ones by their names. */
+  private final List<ServiceClass> classes;
 
-  private final Class<?> implementation;
-  private final Contract contract;
-  private final ServiceFactory factory;
-  private final JavaType state;
-
-  /** Null for a service that takes a store. */
-  private final @Nullable StateCodec stateCodec;
-
-  private final StateCheck stateCheck;
+  private final ServiceClass first;
   private final Schema description;
+  private final boolean hasKeyState;
 
-  /** The contract's methods, as this class runs them. */
-  private final TypedMethod[] runners;
-
-  /** For what earlier releases logged. */
-  private final TypedMethod[] earlierRunners;
-
-  private final JavaType earlierState;
-
-  BoundService(
-      Class<?> implementation,
-      Contract contract,
-      ServiceFactory factory,
-      @Nullable StateCodec stateCodec,
-      JavaType state,
-      JavaType earlierState) {
-    this(
-        implementation,
-        contract,
-        factory,
-        stateCodec,
-        state,
-        earlierState,
-        UnaryOperator.identity());
-  }
-
-  private BoundService(
-      Class<?> implementation,
-      Contract contract,
-      ServiceFactory factory,
-      @Nullable StateCodec stateCodec,
-      JavaType state,
-      JavaType earlierState,
-      UnaryOperator<TypedMethod> checked) {
-    this.earlierState = earlierState;
-    earlierRunners =
-        contract.methods().stream()
-            .map(each -> each.ofEarlierRelease().runBy(implementation))
-            .toArray(TypedMethod[]::new);
-    this.implementation = implementation;
-    this.contract = contract;
-    this.factory = factory;
-    this.state = state;
-    this.stateCodec = stateCodec;
-    stateCheck = new StateCheck(stateCodec, implementation.isAnnotationPresent(Migrates.class));
-    runners =
-        contract.methods().stream()
-            .map(each -> checked.apply(each).runBy(implementation))
-            .toArray(TypedMethod[]::new);
-    List<StoredType> stored = new ArrayList<>(factory.codecs());
-    if (stateCodec != null && hasKeyState()) {
-      stored.add(new StoredType(StoredType.KEY_STATE, stateCodec.shape()));
-    }
+  BoundService(List<ServiceClass> classes) {
+    this.classes = classes;
+    first = classes.get(0);
     description =
-        new Schema(
-                contract.type().getSimpleName(),
-                contract.methods().stream().map(TypedMethod::signature).toList(),
-                state.shape(),
-                factory.choices(),
-                List.of(),
-                List.copyOf(stored))
-            .stating(
-                contract.type().isAnnotationPresent(SameParameterOrder.class),
-                implementation.isAnnotationPresent(GroupsAreKeys.class));
+        classes.stream().map(ServiceClass::description).reduce(Schema::adding).orElseThrow();
+    hasKeyState = description.hasKeyState();
   }
 
   /** This service with a check that may end a call, by an error, while its arguments are read. */
   public BoundService checkedBy(Runnable check) {
-    return new BoundService(
-        implementation,
-        contract,
-        factory,
-        stateCodec,
-        state,
-        earlierState,
-        each -> each.checkedBy(check));
+    return new BoundService(classes.stream().map(each -> each.checkedBy(check)).toList());
   }
 
+  /** That of the first service. */
   public Class<?> implementation() {
-    return implementation;
+    return first.implementation();
   }
 
+  public List<Class<?>> implementations() {
+    return classes.stream().<Class<?>>map(ServiceClass::implementation).toList();
+  }
+
+  /** Their names, as one option takes them. */
+  public String classNames() {
+    return String.join(",", implementations().stream().map(Class::getName).toList());
+  }
+
+  /** The loader that finds all of its classes. Some may lie beside Understudy's own. */
+  public ClassLoader loader() {
+    return Services.loaderOf(implementations());
+  }
+
+  /** That of the first service. */
   public Contract contract() {
-    return contract;
+    return first.contract();
+  }
+
+  public List<Contract> contracts() {
+    return classes.stream().map(ServiceClass::contract).toList();
+  }
+
+  /** The method of any service, as {@link Schema#method} finds it. */
+  public TypedMethod method(String name) {
+    Signature method = description.method(name);
+    return classOf(description.serviceOf(method)).contract().method(method.name());
+  }
+
+  /** The methods that only messages and timers may call. */
+  public Stream<Signature> internalMethods() {
+    return contracts().stream()
+        .flatMap(each -> each.methods().stream())
+        .filter(TypedMethod::isInternal)
+        .map(TypedMethod::signature);
   }
 
   @Override
@@ -137,7 +84,7 @@ public final class BoundService implements Service {
 
   @Override
   public boolean usesStore() {
-    return factory.usesStore() || hasKeyState();
+    return first.usesStore();
   }
 
   @Override
@@ -147,14 +94,24 @@ public final class BoundService implements Service {
 
   /** The same, and tells whenever a write asks for its time or randomness. */
   public StateMachine open(Store store, Runnable onContextUsed) {
-    return new Machine(store, onContextUsed);
+    return (store instanceof ServiceStore of ? classOf(of.service()) : first)
+        .open(store, onContextUsed);
+  }
+
+  private ServiceClass classOf(String service) {
+    for (ServiceClass each : classes) {
+      if (each.name().equals(service)) {
+        return each;
+      }
+    }
+    throw new VersionGap("is of " + service + ", which this version does not host");
   }
 
   @Override
   public byte[] keyOf(byte[] bytes, int offset, int length) {
     try {
       Decoder command = new Decoder(bytes, offset, length);
-      return runnerOf(CommandHeader.read(command)).signature().keyBytes(command);
+      return methodIn(command).keyBytes(command);
     } catch (MalformedException unknown) {
       // Applying the command reports it.
       return new byte[0];
@@ -163,16 +120,20 @@ public final class BoundService implements Service {
 
   @Override
   public boolean hasKeyState() {
-    return KeyState.class.isAssignableFrom(implementation);
+    return hasKeyState;
   }
 
   @Override
   public String methodOf(byte[] bytes, int offset, int length) {
     try {
-      return runnerOf(CommandHeader.read(new Decoder(bytes, offset, length))).signature().name();
+      return methodIn(new Decoder(bytes, offset, length)).name();
     } catch (MalformedException unknown) {
       return "an unknown method";
     }
+  }
+
+  private Signature methodIn(Decoder command) {
+    return description.methods().get(description.positionOf(CommandHeader.read(command)));
   }
 
   @Override
@@ -182,192 +143,9 @@ public final class BoundService implements Service {
 
   @Override
   public Gate gate(byte[] enabledSchema, int partitions) {
-    return new SchemaGate(Schema.decode(enabledSchema), partitions);
-  }
-
-  private ContextLoader inOwnContext() {
-    return new ContextLoader(implementation.getClassLoader());
-  }
-
-  private TypedMethod runnerOf(CommandHeader commandHeader) {
-    return runners[description.positionOf(commandHeader)];
-  }
-
-  private final class Machine implements StateMachine {
-    private final @Nullable WriteContext context;
-    private final RowGuard guard = new RowGuard();
-    private final Store store;
-    private final Supplier<Object> instances;
-    private Object instance;
-    private ServiceFactory.Rules rules = ServiceFactory.Rules.PRESENT;
-    private int loadedBytes;
-    private boolean isLoadedInPart;
-    private boolean hasErased;
-
-    Machine(Store store, Runnable onContextUsed) {
-      this.store = store;
-      WriteContext offered =
-          new WriteContext(onContextUsed, () -> ((KeyedStore) store).readMillis());
-      Eraser eraser =
-          () -> {
-            store.eraseKey();
-            hasErased = true;
-          };
-      instances =
-          () -> factory.create(BoundService.this, store, eraser, offered, guard, () -> rules);
-      instance = instances.get();
-      context = factory.usesContext() ? offered : null;
-    }
-
-    @Override
-    public byte[] write(byte[] command, long wallMillis, long seed) {
-      return write(command, 0, command.length, wallMillis, seed);
-    }
-
-    @Override
-    public byte[] write(byte[] bytes, int offset, int length, long wallMillis, long seed) {
-      if (factory.usesStore() && guard.hasReadInPart()) {
-        // Its fields are only a cache. The write must read such a row itself, so that it is seen.
-        guard.onNewInstance();
-        instance = instances.get();
-      }
-      if (context != null) {
-        context.begin(wallMillis, seed);
-      }
-      if (usesStore()) {
-        guard.beginWrite();
-      }
-      byte[] result = run(new Decoder(bytes, offset, length));
-      guard.endWrite();
-      if (context != null) {
-        context.end();
-      }
-      if (hasErased) {
-        hasErased = false;
-        instance = instances.get();
-      }
-      return result;
-    }
-
-    @Override
-    public byte[] read(byte[] command) {
-      if (context != null) {
-        context.beginRead();
-      }
-      byte[] result = run(new Decoder(command));
-      if (context != null) {
-        context.end();
-      }
-      return result;
-    }
-
-    @Override
-    public void listParts(List<Object> found) {
-      Collections.addAll(found, this, guard, instance);
-    }
-
-    private byte[] run(Decoder command) {
-      CommandHeader commandHeader;
-      TypedMethod method;
-      try {
-        commandHeader = CommandHeader.read(command);
-        method =
-            (rules == ServiceFactory.Rules.EARLIER ? earlierRunners : runners)
-                [description.positionOf(commandHeader)];
-      } catch (MalformedException unknown) {
-        // Going on would skip a write that other replicas applied.
-        throw new LinkageError(
-            "the log calls a method that this version of " + description.name() + " lacks",
-            unknown);
-      }
-      try (ContextLoader unused = inOwnContext()) {
-        byte[] result =
-            method.run(
-                instance,
-                command,
-                rules == ServiceFactory.Rules.PRESENT ? guard : null,
-                store instanceof KeyedStore keyed ? keyed.room() : new SpareRoom());
-        commandHeader.requireReadable(result);
-        return result;
-      } finally {
-        guard.requireNoGap();
-      }
-    }
-
-    @Override
-    public byte[] saveState() {
-      if (stateCodec == null) {
-        return new byte[0];
-      } else if (isLoadedInPart) {
-        throw new VersionGap(
-            "would have saved its state without the fields that a later version gave it");
-      }
-      try (ContextLoader unused = inOwnContext()) {
-        return stateCodec.encode(
-            instance instanceof KeyState<?> ofKey ? ofKey.save() : ((HeapState<?>) instance).save(),
-            loadedBytes + GROWTH_BYTES);
-      }
-    }
-
-    @Override
-    @SuppressWarnings({"unchecked", "NullAway"}) // The declared type says if it may be null.
-    public void loadState(byte[] saved) {
-      if (stateCodec == null) {
-        return;
-      }
-      loadedBytes = saved.length;
-      try (ContextLoader unused = inOwnContext()) {
-        if (instance instanceof KeyState<?> ofKey) {
-          isLoadedInPart = stateCodec.hasLaterFields(saved);
-          ((KeyState<Object>) ofKey).load(stateCodec.decode(saved));
-        } else {
-          ((HeapState<Object>) instance).load(stateCodec.decode(saved));
-        }
-      }
-    }
-
-    @Override
-    public StateCheck check() {
-      return stateCheck;
-    }
-
-    @Override
-    public ReleasedMachine asReleased() {
-      rules = rules == ServiceFactory.Rules.PRESENT ? ServiceFactory.Rules.RELEASED : rules;
-      guard.onRepeatingRelease();
-      return new Released();
-    }
-
-    private final class Released implements ReleasedMachine {
-      @Override
-      public void repeatEarlierRelease(boolean repeats) {
-        rules = repeats ? ServiceFactory.Rules.EARLIER : ServiceFactory.Rules.RELEASED;
-      }
-
-      @Override
-      public Object instance() {
-        return instance;
-      }
-
-      @Override
-      public byte[] save() {
-        Encoder out = new Encoder(256).putInt(0);
-        try (ContextLoader unused = inOwnContext()) {
-          JavaType type = rules == ServiceFactory.Rules.EARLIER ? earlierState : state;
-          type.writer().write(((HeapState<?>) instance).save(), out);
-        }
-        out.setInt(0, Integer.reverseBytes(out.length() - Integer.BYTES));
-        return out.toBytes();
-      }
-
-      @Override
-      @SuppressWarnings({"unchecked", "NullAway"}) // The declared type says if it may be null.
-      public void load(byte[] saved) {
-        Decoder in = new Decoder(saved, Integer.BYTES, saved.length - Integer.BYTES);
-        try (ContextLoader unused = inOwnContext()) {
-          ((HeapState<Object>) instance).load(state.reader().read(in));
-        }
-      }
-    }
+    return new SchemaGate(
+        Schema.decode(enabledSchema),
+        partitions,
+        internalMethods().mapToInt(Signature::id).sorted().toArray());
   }
 }

@@ -5,6 +5,7 @@ import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.encoding.JavaType;
 import dev.understudy.service.encoding.JavaTypes;
 import dev.understudy.service.encoding.PlainValues;
+import dev.understudy.service.encoding.TaggedValue;
 import dev.understudy.service.schema.Field;
 import dev.understudy.service.schema.Schema;
 import dev.understudy.service.schema.Shape;
@@ -17,15 +18,20 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the events of a hosted service, as a client's class or as plain values. */
+/** Reads the events of the hosted services, as a client's class or as plain values. */
 public final class EventType {
-  private final Shape shape;
+  private final Schema hosted;
 
-  private EventType(Shape shape) {
-    this.shape = shape;
+  /** By service, for those that have events. */
+  private final Map<String, Shape> shapes;
+
+  private EventType(Schema hosted, Map<String, Shape> shapes) {
+    this.hosted = hosted;
+    this.shapes = shapes;
   }
 
   /**
@@ -33,44 +39,61 @@ public final class EventType {
    * events.
    */
   public static EventType of(Schema hosted) {
-    return hosted
-        .everStored()
-        .filter(StoredType::isEvents)
-        .map(StoredType::shape)
-        .reduce((known, tried) -> known.isContinuedBy(tried) ? tried : known)
-        .map(EventType::new)
-        .orElseThrow(
-            () ->
-                new IllegalArgumentException(
-                    hosted.name() + " has no events: its constructor takes no Events<E>"));
+    if (!isIn(hosted)) {
+      throw hasNone(hosted.names());
+    }
+    return new EventType(hosted, Map.of()).orLater(hosted);
+  }
+
+  private static IllegalArgumentException hasNone(String service) {
+    return new IllegalArgumentException(
+        service + " has no events: its constructor takes no Events<E>");
   }
 
   public static boolean isIn(Schema hosted) {
-    return hosted.everStored().anyMatch(StoredType::isEvents);
-  }
-
-  public Shape shape() {
-    return shape;
+    return hosted.hasEvents();
   }
 
   /** False if a later version of the service has put more in it. */
-  public boolean holdsAllOf(byte[] event) {
-    return shape.holdsAllOf(event);
+  public boolean holdsAllOf(byte[] stored) {
+    TaggedValue event = TaggedValue.decode(stored);
+    Shape shape = shapes.get(event.service());
+    return event.isErased() || (shape != null && shape.holdsAllOf(event.value()));
   }
 
-  /** The fullest that another schema knows of, if it has all that this one has. */
+  /**
+   * For each service, the fullest that another schema knows of, if it has all that this one has.
+   */
   public EventType orLater(Schema other) {
-    EventType fullest = isIn(other) ? of(other) : this;
-    return shape.isContinuedBy(fullest.shape) ? fullest : this;
+    Map<String, Shape> fullest = new TreeMap<>(shapes);
+    other
+        .everStored()
+        .filter(StoredType::isEvents)
+        .forEach(
+            each ->
+                fullest.merge(
+                    each.service(),
+                    each.shape(),
+                    (known, tried) -> known.isContinuedBy(tried) ? tried : known));
+    return new EventType(hosted, fullest);
   }
 
   /**
    * An event as names and values in turn: a record's fields that are not absent, or else the one
-   * field {@code value}. Bytes stay bytes, a boolean is 1 or 0, and what has parts is JSON.
+   * field {@code value}. Bytes stay bytes, a boolean is 1 or 0, and what has parts is JSON. That of
+   * an added service starts with {@code service}, and an erased one has only that and {@code
+   * erased}.
    */
-  public List<Object> fieldsOf(byte[] event) {
-    Object whole = plain(event);
-    List<Object> flat = new ArrayList<>();
+  public List<Object> fieldsOf(byte[] stored) {
+    TaggedValue event = TaggedValue.decode(stored);
+    if (event.isErased()) {
+      return List.of("service", hosted.nameOf(event.service()), "erased", "1");
+    }
+    Shape shape = shapeIn(event.service());
+    Object whole = plain(stored);
+    List<Object> flat =
+        new ArrayList<>(
+            event.service().isEmpty() ? List.of() : List.of("service", event.service()));
     if (shape.required().kind() != Shape.Kind.RECORD) {
       addField("value", shape, whole, flat);
     } else if (whole instanceof Map<?, ?> fields) {
@@ -95,36 +118,80 @@ public final class EventType {
   }
 
   /** As {@link Shape#plain}, but it passes over the fields of a later version. */
-  public @Nullable Object plain(byte[] event) {
-    return PlainValues.read(shape, new Decoder(event));
+  public @Nullable Object plain(byte[] stored) {
+    TaggedValue event = TaggedValue.decode(stored);
+    return event.isErased()
+        ? null
+        : PlainValues.read(shapeIn(event.service()), new Decoder(event.value()));
+  }
+
+  /** Throws {@link IllegalArgumentException} if that service has no events. */
+  public Shape shapeIn(String service) {
+    Shape shape = shapes.get(service);
+    if (shape == null) {
+      throw hasNone(hosted.nameOf(service));
+    }
+    return shape;
   }
 
   /**
-   * Throws {@link IllegalArgumentException} unless the class is some version of the events' type.
-   * The function throws {@link MalformedException} on a constant that this version lacks.
+   * The service whose events have that class: the one whose interface encloses it, or else the only
+   * one that it fits. Otherwise it throws {@link IllegalArgumentException}.
+   */
+  public String serviceWith(Class<?> type) {
+    Class<?> outer = type.getEnclosingClass();
+    String enclosing = outer == null ? null : hosted.serviceNamed(outer.getSimpleName());
+    if (enclosing != null && shapes.containsKey(enclosing)) {
+      return enclosing;
+    }
+    List<String> all = List.copyOf(shapes.keySet());
+    List<String> fitting = all.stream().filter(each -> objectionTo(each, type) == null).toList();
+    if (fitting.size() > 1) {
+      throw new IllegalArgumentException(
+          "the events of %s all fit %s. Name the service's interface too"
+              .formatted(fitting.stream().map(hosted::nameOf).toList(), type.getName()));
+    } else if (fitting.isEmpty()) {
+      throw new IllegalArgumentException(
+          String.join("; ", all.stream().map(each -> objectionTo(each, type)).toList()));
+    }
+    return fitting.get(0);
+  }
+
+  /** Whether an event is that service's, and has not been erased. */
+  public static boolean isOf(String service, byte[] stored) {
+    TaggedValue event = TaggedValue.decode(stored);
+    return event.service().equals(service) && !event.isErased();
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} unless the class is some version of that service's type
+   * of events. The function throws {@link MalformedException} on a constant that this version
+   * lacks.
    */
   @SuppressWarnings("unchecked")
-  public <E> Function<byte[], E> decoderAs(Class<E> type) {
-    String objection = objectionTo(type);
+  public <E> Function<byte[], E> decoderAs(String service, Class<E> type) {
+    String objection = objectionTo(service, type);
     if (objection != null) {
       throw new IllegalArgumentException(objection);
     }
     JavaType own = JavaTypes.ofCodec(new Bare(type));
-    return event -> (E) Objects.requireNonNull(own.decode(event));
+    return event -> (E) Objects.requireNonNull(own.decode(TaggedValue.decode(event).value()));
   }
 
-  /** Why a class is no version of the events' type, or null if it is one. */
-  public @Nullable String objectionTo(Class<?> type) {
+  /** Why a class is no version of that type, or null if it is one. */
+  public @Nullable String objectionTo(String service, Class<?> type) {
     Shape own = shapeOf(type);
+    Shape shape = shapeIn(service);
+    String whose = hosted.addedServices().isEmpty() ? "the cluster" : hosted.nameOf(service);
     return own.common(shape) != null && own.agreesWith(shape)
         ? null
-        : "the cluster's events are %s, which is incompatible with %s".formatted(shape, own);
+        : "%s's events are %s, which is incompatible with %s".formatted(whose, shape, own);
   }
 
-  /** Whether it has every field and constant of a class. */
-  public boolean hasAllOf(Class<?> type) {
+  /** Whether that type has every field and constant of a class. */
+  public boolean hasAllOf(String service, Class<?> type) {
     Shape own = shapeOf(type);
-    return own.equals(own.common(shape));
+    return own.equals(own.common(shapeIn(service)));
   }
 
   private static Shape shapeOf(Class<?> type) {

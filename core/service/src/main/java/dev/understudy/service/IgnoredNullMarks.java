@@ -11,6 +11,7 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.Parameter;
 import java.lang.reflect.RecordComponent;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -29,7 +30,10 @@ public final class IgnoredNullMarks {
   /** Says where they are and how to mend them, or is null if there are none. */
   public static @Nullable String complaintAbout(BoundService service) {
     IgnoredNullMarks marks = new IgnoredNullMarks();
-    for (Method method : service.contract().type().getMethods()) {
+    for (Method method :
+        service.contracts().stream()
+            .flatMap(each -> Arrays.stream(each.type().getMethods()))
+            .toList()) {
       if (method.isAnnotationPresent(Write.class) || method.isAnnotationPresent(Read.class)) {
         marks.search("the result of " + method.getName(), method.getAnnotatedReturnType(), method);
         for (Parameter parameter : method.getParameters()) {

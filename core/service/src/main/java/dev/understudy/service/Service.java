@@ -11,12 +11,15 @@ public interface Service {
   /** Whether the state lives in a {@link Store}. Otherwise it is on the heap. */
   boolean usesStore();
 
-  /** Whether each key has an instance, whose state is saved in a group of its own. */
+  /**
+   * Whether, in any of its services, each key has an instance, whose state is saved in a group of
+   * its own.
+   */
   default boolean hasKeyState() {
     return false;
   }
 
-  /** Makes a new instance of the service. */
+  /** Makes a new instance of the first service, or of the one that a {@code ServiceStore} names. */
   StateMachine open(Store store);
 
   default ClassReloads reloads() {

@@ -28,10 +28,12 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Parameter;
 import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
 import java.time.Clock;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,6 +42,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Makes instances of a service's class, giving its constructor what it asks for. */
@@ -51,6 +54,7 @@ final class ServiceFactory {
   private final List<StoredType> codecs = new ArrayList<>();
   private boolean usesStore;
   private boolean usesContext;
+  private long keepMillis;
 
   /** Its parameters that make later calls. */
   private final List<ParameterizedType> callers = new ArrayList<>(0);
@@ -63,18 +67,22 @@ final class ServiceFactory {
   }
 
   private record Offers(
-      BoundService service,
+      Surroundings around,
       Store store,
       Eraser eraser,
       WriteContext context,
       RowGuard guard,
       Supplier<Rules> rules) {
-    Timers<?> timers() {
-      return new ServiceTimers(service, new LaterCall(service.contract(), guard), store, context);
+    Timers<?> timers(ParameterizedType asked) {
+      return new ServiceTimers(around.name(), callsOf(asked), store, context);
     }
 
-    Outbox<?> outbox() {
-      return new ServiceOutbox(service, new LaterCall(service.contract(), guard), store, context);
+    Outbox<?> outbox(ParameterizedType asked) {
+      return new ServiceOutbox(callsOf(asked), store, context);
+    }
+
+    private LaterCall callsOf(ParameterizedType asked) {
+      return new LaterCall(around.contractOf(asked.getActualTypeArguments()[0]), guard);
     }
   }
 
@@ -150,7 +158,7 @@ final class ServiceFactory {
       usesContext = true;
       callers.add(generic);
       codecs.add(StoredType.TIMERS);
-      return Offers::timers;
+      return offers -> offers.timers(generic);
     } else if (wanted == Events.class
         && parameter.getAnnotatedType() instanceof AnnotatedParameterizedType generic) {
       return eventsOf(generic.getAnnotatedActualTypeArguments()[0], parameter);
@@ -159,7 +167,7 @@ final class ServiceFactory {
       usesContext = true;
       callers.add(generic);
       codecs.add(StoredType.OUTBOX);
-      return Offers::outbox;
+      return offers -> offers.outbox(generic);
     }
     throw mistake(
         "asks for a "
@@ -176,9 +184,10 @@ final class ServiceFactory {
     usesContext = true;
     JavaType stored = JavaTypes.ofCodec(event);
     codecs.add(new StoredType(StoredType.EVENTS, stored.shape()));
-    long keepMillis = ServiceEvents.keepMillisOf(parameter.getAnnotation(KeepFor.class));
+    keepMillis = ServiceEvents.keepMillisOf(parameter.getAnnotation(KeepFor.class));
     return offers ->
-        new ServiceEvents(stored, keepMillis, offers.store, offers.context, offers.guard);
+        new ServiceEvents(
+            stored, offers.around.keepMillis(), offers.store, offers.context, offers.guard);
   }
 
   private byte[] choose(Setting setting, Shape shape, Map<String, String> settings) {
@@ -206,15 +215,32 @@ final class ServiceFactory {
     return new IllegalArgumentException(type.getName() + " " + text + ".");
   }
 
+  Class<?> type() {
+    return type;
+  }
+
   boolean usesStore() {
     return usesStore;
   }
 
-  void requireLaterCallsOf(Class<?> contract) {
+  /** For how long its events are kept, or 0 if it has none. */
+  long keepMillis() {
+    return keepMillis;
+  }
+
+  void requireLaterCallsOf(Class<?> own, Collection<Class<?>> hosted) {
     for (ParameterizedType caller : callers) {
-      if (!caller.getActualTypeArguments()[0].equals(contract)) {
-        String kind = ((Class<?>) caller.getRawType()).getSimpleName();
-        throw mistake("may ask only for " + kind + "<" + contract.getSimpleName() + ">");
+      Type target = caller.getActualTypeArguments()[0];
+      if (caller.getRawType() == Timers.class && !target.equals(own)) {
+        throw mistake("may ask only for Timers<" + own.getSimpleName() + ">");
+      } else if (hosted.stream().noneMatch(target::equals)) {
+        throw mistake(
+            "may ask only for %s. To reach %s, host its class too, with another --service"
+                .formatted(
+                    hosted.stream()
+                        .map(each -> "Outbox<" + each.getSimpleName() + ">")
+                        .collect(Collectors.joining(" or ")),
+                    target.getTypeName()));
       }
     }
   }
@@ -233,13 +259,13 @@ final class ServiceFactory {
   }
 
   Object create(
-      BoundService service,
+      Surroundings around,
       Store store,
       Eraser eraser,
       WriteContext context,
       RowGuard guard,
       Supplier<Rules> rules) {
-    Offers offers = new Offers(service, store, eraser, context, guard, rules);
+    Offers offers = new Offers(around, store, eraser, context, guard, rules);
     Object[] arguments = sources.stream().map(source -> source.apply(offers)).toArray();
     try (ContextLoader unused = new ContextLoader(type.getClassLoader())) {
       return Objects.requireNonNull(constructor.invokeUnchecked(null, arguments));

@@ -8,8 +8,7 @@ import dev.understudy.service.rows.RowLimits;
 import java.util.function.Consumer;
 
 /** The {@link Outbox} that an instance of a service is given. */
-record ServiceOutbox(BoundService service, LaterCall later, Store store, WriteContext context)
-    implements Outbox<Object> {
+record ServiceOutbox(LaterCall later, Store store, WriteContext context) implements Outbox<Object> {
   /** A message that fails is kept in a row whose index holds both keys. */
   private static final int MOST_KEY_BYTES = 16 << 10;
 
@@ -18,7 +17,7 @@ record ServiceOutbox(BoundService service, LaterCall later, Store store, WriteCo
     context.use("the outbox");
     KeyedStore rows = (KeyedStore) store;
     byte[] command = later.commandOf(call);
-    byte[] to = service.keyOf(command, 0, command.length);
+    byte[] to = later.keyOf(command);
     RowLimits.requireAtMost(
         Math.max(to.length, rows.key().length),
         MOST_KEY_BYTES,

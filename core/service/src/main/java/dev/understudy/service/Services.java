@@ -5,6 +5,7 @@ import dev.understudy.api.KeyState;
 import dev.understudy.api.Rows;
 import dev.understudy.api.Store;
 import dev.understudy.service.call.Contract;
+import dev.understudy.service.call.TypedMethod;
 import dev.understudy.service.encoding.JavaType;
 import dev.understudy.service.encoding.JavaTypes;
 import dev.understudy.service.saved.StateCodec;
@@ -14,9 +15,14 @@ import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.ParameterizedType;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -37,17 +43,159 @@ public final class Services {
    *     it
    */
   public static BoundService bind(Class<?> implementation, Map<String, String> settings) {
+    return bind(List.of(implementation), settings);
+  }
+
+  /**
+   * The same for the classes of one deployment. Only the first one's place counts. A setting of
+   * another is named {@code INTERFACE.NAME}, or by its name alone if no other service has that.
+   */
+  public static BoundService bind(List<Class<?>> implementations, Map<String, String> settings) {
     // Reading its types runs the initialisers of its enums.
-    try (ContextLoader unused = new ContextLoader(implementation.getClassLoader())) {
-      return bindInContext(implementation, settings);
+    try (ContextLoader unused = new ContextLoader(loaderOf(implementations))) {
+      Map<String, Class<?>> byName = named(implementations);
+      Map<String, String> qualified = qualify(settings, byName);
+      Map<String, ServiceFactory> factories = new TreeMap<>();
+      Map<Class<?>, Contract> contracts = new LinkedHashMap<>();
+      byName.forEach(
+          (name, type) -> {
+            factories.put(
+                name, new ServiceFactory(type, settingsOf(name, qualified, byName.keySet())));
+            Class<?> declared = interfaceOf(type);
+            contracts.put(
+                declared, Contract.of(name, declared, each -> ParameterNames.of(each, type)));
+          });
+      requireDistinctMethods(contracts.values(), byName.keySet());
+      long keepMillis =
+          factories.values().stream().mapToLong(ServiceFactory::keepMillis).max().orElseThrow();
+      List<ServiceClass> classes = new ArrayList<>();
+      factories.forEach(
+          (name, factory) ->
+              classes.add(bindOne(factory, new Surroundings(name, contracts, keepMillis))));
+      return new BoundService(List.copyOf(classes));
     }
   }
 
-  private static BoundService bindInContext(Class<?> implementation, Map<String, String> settings) {
-    ServiceFactory factory = new ServiceFactory(implementation, settings);
-    Contract contract =
-        Contract.of(interfaceOf(implementation), each -> ParameterNames.of(each, implementation));
-    factory.requireLaterCallsOf(contract.type());
+  /** Binds the classes of that service anew, as another loader has them. */
+  public static BoundService bindAnew(BoundService service, ClassLoader loader) {
+    List<Class<?>> anew = new ArrayList<>();
+    for (Class<?> each : service.implementations()) {
+      try {
+        anew.add(ContextLoader.initialise(each.getName(), loader));
+      } catch (ClassNotFoundException missing) {
+        throw new LinkageError("cannot load " + each.getName() + " again", missing);
+      }
+    }
+    return bind(anew, service.description().settingValues());
+  }
+
+  /** The loader that finds all of those classes. */
+  public static ClassLoader loaderOf(List<Class<?>> implementations) {
+    ClassLoader own = Services.class.getClassLoader();
+    return implementations.stream()
+        .map(Class::getClassLoader)
+        .reduce((one, other) -> one.equals(own) ? other : one)
+        .orElseThrow();
+  }
+
+  /** The first has the empty name, and so comes first. */
+  private static Map<String, Class<?>> named(List<Class<?>> implementations) {
+    if (implementations.size() == 1) {
+      return Map.of("", implementations.get(0));
+    }
+    Map<String, Class<?>> byName = new TreeMap<>();
+    // The gateway's commands ignore case.
+    Map<String, Class<?>> taken = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    for (Class<?> each : implementations) {
+      String name = interfaceOf(each).getSimpleName();
+      Class<?> other = taken.put(name, each);
+      if (other != null) {
+        throw new IllegalArgumentException(
+            "%s and %s both have an interface named %s. Each service needs a name of its own."
+                .formatted(other.getName(), each.getName(), name));
+      } else if (HeapState.class.isAssignableFrom(each)) {
+        throw new IllegalArgumentException(
+            each.getName()
+                + " is a HeapState, which must be its cluster's only service. A KeyState or a Store can share one.");
+      }
+      byName.put(byName.isEmpty() ? "" : name, each);
+    }
+    return byName;
+  }
+
+  /** Gives each setting the name that it has in the schema. */
+  private static Map<String, String> qualify(
+      Map<String, String> settings, Map<String, Class<?>> byName) {
+    if (byName.size() == 1) {
+      return settings;
+    }
+    Map<String, List<String>> meanings = new TreeMap<>();
+    Set<String> known = new TreeSet<>();
+    byName.forEach(
+        (service, type) -> {
+          for (Schema.Choice choice : new ServiceFactory(type, Map.of()).choices()) {
+            String full = Schema.qualified(interfaceOf(type).getSimpleName(), choice.name());
+            known.add(full);
+            for (String spelling : List.of(choice.name(), full)) {
+              meanings
+                  .computeIfAbsent(spelling, any -> new ArrayList<>())
+                  .add(Schema.qualified(service, choice.name()));
+            }
+          }
+        });
+    Map<String, String> qualified = new TreeMap<>();
+    settings.forEach(
+        (name, value) -> {
+          List<String> meant = meanings.getOrDefault(name, List.of());
+          if (meant.size() != 1 && !meant.contains(name)) {
+            throw new IllegalArgumentException(
+                "No one service has the setting '%s'; they have %s.".formatted(name, known));
+          }
+          String earlier = qualified.put(meant.get(0), value);
+          if (earlier != null && !earlier.equals(value)) {
+            throw new IllegalArgumentException("The setting " + meant.get(0) + " has two values.");
+          }
+        });
+    return qualified;
+  }
+
+  private static Map<String, String> settingsOf(
+      String service, Map<String, String> all, Set<String> services) {
+    Map<String, String> own = new TreeMap<>();
+    all.forEach(
+        (name, value) -> {
+          if (Schema.serviceIn(name, services).equals(service)) {
+            own.put(name.substring(Schema.qualified(service, "").length()), value);
+          }
+        });
+    return own;
+  }
+
+  /** A method that is given a name with a dot could pass for one of an added service. */
+  private static void requireDistinctMethods(Collection<Contract> contracts, Set<String> services) {
+    Map<Integer, String> taken = new HashMap<>();
+    boolean isFirst = true;
+    for (Contract contract : contracts) {
+      for (TypedMethod method : contract.methods()) {
+        String name = method.signature().name();
+        String other = taken.put(method.signature().id(), name);
+        if (other != null || (isFirst && !Schema.serviceIn(name, services).isEmpty())) {
+          throw new IllegalArgumentException(
+              "The method '%s' of %s has the same identity as %s. Give the newer one another name."
+                  .formatted(
+                      name,
+                      contract.type().getSimpleName(),
+                      other == null ? "one of another service" : other));
+        }
+      }
+      isFirst = false;
+    }
+  }
+
+  private static ServiceClass bindOne(ServiceFactory factory, Surroundings around) {
+    Class<?> implementation = factory.type();
+    Contract contract = around.contractOf(interfaceOf(implementation));
+    factory.requireLaterCallsOf(contract.type(), around.contracts().keySet());
     List<Class<?>> savings =
         Stream.<Class<?>>of(KeyState.class, HeapState.class)
             .filter(saving -> saving.isAssignableFrom(implementation))
@@ -60,19 +208,20 @@ public final class Services {
     }
     StateCodec codec =
         savings.isEmpty() ? null : stateOf(implementation, savings.get(0), StateCodec::of);
-    BoundService service =
+    ServiceClass service =
         !savings.contains(HeapState.class)
-            ? new BoundService(
-                implementation, contract, factory, codec, JavaType.VOID, JavaType.VOID)
-            : new BoundService(
+            ? new ServiceClass(
+                implementation, contract, around, factory, codec, JavaType.VOID, JavaType.VOID)
+            : new ServiceClass(
                 implementation,
                 contract,
+                around,
                 factory,
                 codec,
                 stateOf(implementation, HeapState.class, JavaTypes::of),
                 stateOf(implementation, HeapState.class, JavaTypes::ofEarlierRelease));
     // A constructor that rejects its settings should do so now, and not at the first request.
-    service.open(new UnusableStore(implementation));
+    service.open(new UnusableStore(implementation), () -> {});
     return service;
   }
 

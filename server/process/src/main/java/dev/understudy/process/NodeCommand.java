@@ -138,8 +138,7 @@ public final class NodeCommand implements Callable<Integer> {
     Preloader.loadPackagesOf(
         NodeOptions.class, StateSettings.class, NodeLog.class, NodeIds.class, Environment.class);
 
-    String description =
-        new NodeStart(bound.implementation().getName(), new Settings(actual)).toText();
+    String description = new NodeStart(bound.classNames(), new Settings(actual)).toText();
     Diagnosis diagnosis = new Diagnosis(settings, id);
     return () ->
         new Server(new Identity(Rights.NODE, id), server, turnGapNanos)

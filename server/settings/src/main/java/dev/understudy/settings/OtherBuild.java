@@ -7,7 +7,9 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Loads another build of a service whose present build is already on the class path. */
@@ -19,19 +21,36 @@ public final class OtherBuild extends URLClassLoader {
     super(entries, parent);
   }
 
-  /** The class of the same name in those jars or directories, which are separated by colons. */
+  /** The class of the same name in those jars or directories. */
   public static Class<?> load(Class<?> present, String classpath) {
+    return load(List.of(present), present.getClassLoader(), classpath).get(0);
+  }
+
+  /**
+   * The classes of the same names in those jars or directories, which are separated by colons. Any
+   * but the first may be missing there, if it has been added since.
+   */
+  public static List<Class<?>> load(List<Class<?>> present, ClassLoader parent, String classpath) {
     URL[] entries =
         Arrays.stream(classpath.split(File.pathSeparator, -1))
             .map(entry -> url(Path.of(entry)))
             .toArray(URL[]::new);
-    try {
-      return new OtherBuild(entries, present.getClassLoader()).findClass(present.getName());
-    } catch (ClassNotFoundException | LinkageError missing) {
-      throw new IllegalArgumentException(
-          "cannot load " + present.getName() + " from " + classpath + " (" + missing + ")",
-          missing);
+    OtherBuild build = new OtherBuild(entries, parent);
+    List<Class<?>> found = new ArrayList<>();
+    for (Class<?> each : present) {
+      String name = each.getName();
+      try {
+        if (build.findResource(name.replace('.', '/') + ".class") != null) {
+          found.add(build.loadClass(name));
+        } else if (found.isEmpty()) {
+          throw new ClassNotFoundException(name);
+        }
+      } catch (ClassNotFoundException | LinkageError missing) {
+        throw new IllegalArgumentException(
+            "cannot load " + name + " from " + classpath + " (" + missing + ")", missing);
+      }
     }
+    return found;
   }
 
   /** The address of an entry of a class path, which must exist. */

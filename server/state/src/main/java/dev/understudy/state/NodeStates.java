@@ -8,6 +8,7 @@ import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.Role;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.NamedService;
 import dev.understudy.service.Service;
@@ -80,6 +81,7 @@ public final class NodeStates implements NodeState {
   final boolean mayRunLoggedCalls;
 
   private volatile boolean mayHoldLaterRows;
+  private volatile List<String> enabledServices = List.of();
   private volatile CodeHistory codeHistory = CodeHistory.NONE;
   private long enabledVersion = Versions.UNNAMED;
   private volatile int partitionCount;
@@ -283,6 +285,7 @@ public final class NodeStates implements NodeState {
     Schema enabled = Schema.decode(enabledSchema);
     mayHoldLaterRows = !enabled.lineage().codecs().isEmpty();
     codeHistory = enabled.lineage();
+    enabledServices = enabled.addedServices();
     if (!usesStore && enabledVersion != enabled.version()) {
       enabledVersion = enabled.version();
       holdbacks.onNewVersion();
@@ -489,6 +492,11 @@ public final class NodeStates implements NodeState {
     @Override
     public CodeHistory lineage() {
       return codeHistory;
+    }
+
+    @Override
+    public boolean isEnabled(String service) {
+      return level() >= Levels.THIRD && enabledServices.contains(service);
     }
 
     @Override

@@ -102,7 +102,7 @@ final class SimulationRun implements Injector.Listener {
     load.rerunWith(processObserver.deployment);
     load.hint(processObserver.checkers.trueOrder());
     BoundService latest = Objects.requireNonNullElse(options.subject.nextVersion(), service);
-    load.callWith(latest.contract());
+    load.callWith(latest);
     if (recovers() || comparesRows()) {
       processObserver.checkers.expectRecoveries();
     }

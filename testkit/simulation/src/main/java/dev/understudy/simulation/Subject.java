@@ -13,6 +13,7 @@ import dev.understudy.workload.load.Application;
 import dev.understudy.workload.load.Workload;
 import dev.understudy.workload.load.Workloads;
 import dev.understudy.workload.scenario.Scenario;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The service under test, and the workload that calls it. Runs may share one. */
 public final class Subject {
-  private final Class<?> implementation;
+  private final List<Class<?>> implementations;
   private final Map<String, String> settings;
   private final @Nullable Workload workload;
   private final @Nullable BoundService nextVersion;
@@ -29,28 +30,34 @@ public final class Subject {
   /** Binding uses reflection, which would otherwise be a good part of a short run. */
   private final Map<Choice, BoundService> bound = new ConcurrentHashMap<>();
 
-  private record Choice(Class<?> type, Map<String, String> settings) {}
+  private record Choice(List<Class<?>> types, Map<String, String> settings) {}
 
   private Subject(
-      Class<?> implementation,
+      List<Class<?>> implementations,
       Map<String, String> settings,
       @Nullable Workload workload,
       @Nullable BoundService nextVersion) {
     this.nextVersion = nextVersion;
-    this.implementation = implementation;
+    this.implementations = implementations;
     this.settings = new TreeMap<>(settings);
     this.workload = workload;
   }
 
   public static Subject inbox() {
-    return new Subject(StoredInbox.class, Map.of(), null, null);
+    return new Subject(List.of(StoredInbox.class), Map.of(), null, null);
   }
 
   /** Without a {@link Workload} class, requests are drawn from the methods' types. */
   public static Subject of(
       Class<?> implementation, Map<String, String> settings, @Nullable Class<?> workload) {
+    return of(List.of(implementation), settings, workload);
+  }
+
+  /** The same for several services in one deployment. */
+  public static Subject of(
+      List<Class<?>> implementations, Map<String, String> settings, @Nullable Class<?> workload) {
     return new Subject(
-        implementation,
+        implementations,
         settings,
         workload == null ? null : Workloads.named(workload.getName(), workload.getClassLoader()),
         null);
@@ -58,7 +65,11 @@ public final class Subject {
 
   /** The same, with a rolling upgrade to another class in the middle half of each workload. */
   public Subject upgradedTo(Class<?> next) {
-    return new Subject(implementation, settings, workload, Services.bind(next, settings));
+    return upgradedTo(List.of(next));
+  }
+
+  public Subject upgradedTo(List<Class<?>> next) {
+    return new Subject(implementations, settings, workload, Services.bind(next, settings));
   }
 
   @Nullable BoundService nextVersion() {
@@ -71,7 +82,7 @@ public final class Subject {
   }
 
   public boolean isInbox() {
-    return implementation == StoredInbox.class && nextVersion == null;
+    return implementations.equals(List.of(StoredInbox.class)) && nextVersion == null;
   }
 
   BoundService service(Scenario scenario) {
@@ -80,8 +91,8 @@ public final class Subject {
     if (isInbox()) {
       all.putIfAbsent("keep", String.valueOf(scenario.workload().keep()));
     }
-    Class<?> type = isInbox() ? inboxOf(scenario) : implementation;
-    return bound.computeIfAbsent(new Choice(type, all), chosen -> Services.bind(type, all));
+    List<Class<?>> types = isInbox() ? List.of(inboxOf(scenario)) : implementations;
+    return bound.computeIfAbsent(new Choice(types, all), chosen -> Services.bind(types, all));
   }
 
   private static Class<?> inboxOf(Scenario scenario) {

@@ -29,10 +29,12 @@ public final class Contract {
 
   /** Throws {@link IllegalArgumentException} with every mistake, and how to mend each. */
   public static Contract of(Class<?> type) {
-    return of(type, ParameterNames::of);
+    return of("", type, ParameterNames::of);
   }
 
-  public static Contract of(Class<?> type, Function<Method, List<String>> parameterNames) {
+  /** The same for the interface of an added service, or with an empty name for the first. */
+  public static Contract of(
+      String service, Class<?> type, Function<Method, List<String>> parameterNames) {
     if (!isDeclaredBy(type)) {
       throw new IllegalArgumentException(
           type.getName() + " is not a service: that is an interface with @Write or @Read methods");
@@ -47,7 +49,7 @@ public final class Contract {
         continue;
       }
       try {
-        TypedMethod typed = new TypedMethod(method, parameterNames.apply(method));
+        TypedMethod typed = new TypedMethod(service, method, parameterNames.apply(method));
         methods.forEach(earlier -> checkDistinct(earlier.signature(), typed.signature()));
         methods.add(typed);
       } catch (IllegalArgumentException bad) {
@@ -88,6 +90,12 @@ public final class Contract {
   /** The method of that name. Otherwise it throws, and the message lists those that there are. */
   public TypedMethod method(String name) {
     return methods.get(schema.methods().indexOf(schema.method(name)));
+  }
+
+  /** The key of a command for one of its methods, in UTF-8. */
+  public byte[] keyOf(byte[] command) {
+    Decoder in = new Decoder(command);
+    return schema.methods().get(schema.positionOf(CommandHeader.read(in))).keyBytes(in);
   }
 
   /** The method that a command calls. */

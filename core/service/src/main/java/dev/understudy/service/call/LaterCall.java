@@ -28,6 +28,11 @@ public final class LaterCall {
     this.contract = contract;
   }
 
+  /** The key of a command that it has made, in UTF-8. */
+  public byte[] keyOf(byte[] command) {
+    return contract.keyOf(command);
+  }
+
   public byte[] commandOf(Consumer<Object> call) {
     if (standIn == null) {
       Class<?> type = contract.type();

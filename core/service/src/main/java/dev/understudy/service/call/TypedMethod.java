@@ -1,5 +1,6 @@
 package dev.understudy.service.call;
 
+import dev.understudy.api.Internal;
 import dev.understudy.api.Key;
 import dev.understudy.api.Read;
 import dev.understudy.api.Text;
@@ -13,6 +14,7 @@ import dev.understudy.service.encoding.JavaTypes;
 import dev.understudy.service.encoding.SpareRoom;
 import dev.understudy.service.schema.Field;
 import dev.understudy.service.schema.RowGuard;
+import dev.understudy.service.schema.Schema;
 import dev.understudy.service.schema.Signature;
 import java.lang.reflect.Method;
 import java.lang.reflect.Parameter;
@@ -35,7 +37,7 @@ public final class TypedMethod {
   private final CommandHeader commandHeader;
 
   /** Throws {@link IllegalArgumentException}, saying how to mend the declaration. */
-  TypedMethod(Method method, List<String> parameterNames) {
+  TypedMethod(String service, Method method, List<String> parameterNames) {
     this.method = method;
     Parameter[] declared = method.getParameters();
     parameters = new JavaType[declared.length];
@@ -50,8 +52,8 @@ public final class TypedMethod {
             : JavaTypes.of(method.getAnnotatedReturnType());
     signature =
         Signature.of(
-            nameOf(method),
-            method.isAnnotationPresent(Write.class),
+            Schema.qualified(service, nameOf(method)),
+            !method.isAnnotationPresent(Read.class),
             keyPosition(declared),
             List.copyOf(fields),
             result.shape());
@@ -130,13 +132,21 @@ public final class TypedMethod {
   }
 
   static boolean isMarked(Method method) {
-    return method.isAnnotationPresent(Write.class) || method.isAnnotationPresent(Read.class);
+    return method.isAnnotationPresent(Write.class)
+        || method.isAnnotationPresent(Read.class)
+        || method.isAnnotationPresent(Internal.class);
   }
 
   private static String nameOf(Method method) {
     Write write = method.getAnnotation(Write.class);
     Read read = method.getAnnotation(Read.class);
-    if ((write == null) == (read == null)) {
+    boolean isInternal = method.isAnnotationPresent(Internal.class);
+    if (isInternal && read != null) {
+      throw new IllegalArgumentException(
+          "a @Read cannot be @Internal, since messages and timers call only writes");
+    } else if (isInternal && write == null) {
+      return method.getName();
+    } else if ((write == null) == (read == null)) {
       throw new IllegalArgumentException(
           "it needs exactly one of @Write, if it may change the state, and @Read");
     }
@@ -164,6 +174,10 @@ public final class TypedMethod {
 
   public Method javaMethod() {
     return method;
+  }
+
+  public boolean isInternal() {
+    return method.isAnnotationPresent(Internal.class);
   }
 
   public Signature signature() {

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.understudy.api.Rows;
 import dev.understudy.service.consumers.GroupRows;
-import dev.understudy.service.encoding.Names;
+import dev.understudy.service.encoding.ScopedName;
 import dev.understudy.service.events.EventRows;
 import dev.understudy.service.rows.RowLimits;
 import dev.understudy.service.rows.SystemGroups;
@@ -18,7 +18,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** All that one key owns in its partition. */
+/** All that one key owns in its partition, in all services or in one. */
 public final class KeyRows {
   private static final byte[] FIRST = {};
   private static final byte[] LAST = RowLimits.lastKey();
@@ -31,11 +31,17 @@ public final class KeyRows {
 
   private final SystemRows store;
   private final Schema schema;
+  private final List<String> services;
   private final String key;
   private final byte[] utf8;
   private long changedBytes;
 
   public KeyRows(SystemRows store, Schema schema, String key) {
+    this(store, schema, key, schema.services());
+  }
+
+  public KeyRows(SystemRows store, Schema schema, String key, List<String> services) {
+    this.services = services;
     this.store = store;
     this.schema = schema;
     this.key = key;
@@ -46,15 +52,29 @@ public final class KeyRows {
   public @Nullable String objection() {
     if (!schema.usesStore()) {
       return schema.sharedStateComplaint();
-    } else if (schema.groupsAreKeys()) {
+    }
+    List<String> doubted =
+        services.stream()
+            .filter(each -> !schema.groupsAreKeysIn(each) && schema.keyState(each) == null)
+            .toList();
+    if (doubted.isEmpty()) {
       return null;
     }
-    List<byte[]> unowned = store.groupNames(new byte[0], MOST_UNOWNED);
-    return unowned.size() >= MOST_UNOWNED
-            || unowned.stream()
-                .anyMatch(name -> SystemGroups.spaceOf(name) == null && hasRows(name))
-        ? schema.sharedRowsComplaint()
-        : null;
+    // Another service's groups may be any number, and hide those that are looked for.
+    int limit = schema.addedServices().isEmpty() ? MOST_UNOWNED : Integer.MAX_VALUE;
+    List<byte[]> unowned = store.groupNames(new byte[0], limit);
+    if (unowned.size() >= limit) {
+      return schema.sharedRowsComplaint("");
+    }
+    return unowned.stream()
+        .filter(
+            name ->
+                SystemGroups.spaceOf(name) == null
+                    && doubted.contains(ScopedName.decode(name).service())
+                    && hasRows(name))
+        .map(name -> schema.sharedRowsComplaint(ScopedName.decode(name).service()))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Its groups by name. Some may be empty. */
@@ -62,15 +82,27 @@ public final class KeyRows {
     NavigableSet<byte[]> groups = new TreeSet<>(Arrays::compareUnsigned);
     for (byte[] name : store.groupNames(SystemGroups.prefixOf(utf8), Integer.MAX_VALUE)) {
       SystemGroups.OfKey owner = SystemGroups.parse(name);
-      if (owner != null && owner.key().equals(key)) {
+      if (owner != null
+          && owner.key().equals(key)
+          && (owner.isShared() || isMeant(owner.service()))) {
         groups.add(name);
       }
     }
-    byte[] named = Names.encode(key);
-    if (schema.groupsAreKeys() && named.length <= RowLimits.MAX_KEY_BYTES) {
-      groups.add(named);
+    for (String service : services) {
+      byte[] named = ScopedName.encode(service, key);
+      if (schema.groupsAreKeysIn(service) && named.length <= RowLimits.MAX_KEY_BYTES) {
+        groups.add(named);
+      }
     }
     return groups;
+  }
+
+  private boolean isMeant(String service) {
+    return isOfAll() || services.contains(service);
+  }
+
+  private boolean isOfAll() {
+    return services.size() > schema.addedServices().size();
   }
 
   /** Shows the rows of one of those from a row on. */
@@ -89,13 +121,21 @@ public final class KeyRows {
     if (groups.remove(timers) && !cancelAll(timers, enoughBytes)) {
       return false;
     }
+    byte[] events = EventRows.groupOf(utf8);
+    boolean sharesEvents =
+        schema.services().stream().anyMatch(each -> !isMeant(each) && schema.hasEventsIn(each));
+    if (sharesEvents && groups.remove(events)) {
+      EventRows.blank(store.system(events), services);
+    }
     for (byte[] group : groups) {
       if (changedBytes >= enoughBytes) {
         return false;
       }
       empty(group);
     }
-    GroupRows.erase(store, key);
+    if (!sharesEvents) {
+      GroupRows.erase(store, key);
+    }
     return true;
   }
 
@@ -106,6 +146,9 @@ public final class KeyRows {
         group,
         FIRST,
         (name, timer) -> {
+          if (!isOfAll() && !isMeant(RowServices.ofTimer(schema, name, timer))) {
+            return true;
+          }
           changedBytes += 2L * (CHANGE_BYTES + group.length + name.length);
           return names.add(name) && changedBytes < enoughBytes;
         });

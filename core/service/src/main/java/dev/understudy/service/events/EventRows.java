@@ -4,12 +4,15 @@ import dev.understudy.api.Cursor;
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Records;
+import dev.understudy.service.encoding.TaggedValue;
 import dev.understudy.service.rows.DueIndex;
 import dev.understudy.service.rows.SystemGroups;
 import dev.understudy.service.rows.SystemRows;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,7 +68,7 @@ public final class EventRows {
     return SystemGroups.ofPartition(SystemGroups.Space.FEED);
   }
 
-  static byte[] groupOf(byte[] key) {
+  public static byte[] groupOf(byte[] key) {
     return SystemGroups.ofKey(key, SystemGroups.Space.EVENTS);
   }
 
@@ -90,6 +93,26 @@ public final class EventRows {
   /** An erasure deletes it as a row of its own, by which those who hold the key's events notice. */
   public static void deleteHead(Rows ofKey) {
     ofKey.delete(HEAD);
+  }
+
+  /**
+   * Takes the values out of those services' events. The rows stay until they expire, since the
+   * readers of other services go on from them.
+   */
+  public static void blank(Rows ofKey, List<String> services) {
+    Map<byte[], byte[]> blanks = new TreeMap<>(Arrays::compare);
+    ofKey.ascend(
+        nameOf(START),
+        END,
+        (name, row) -> {
+          TaggedValue event = TaggedValue.decode(Arrays.copyOfRange(row, NAME_BYTES, row.length));
+          if (services.contains(event.service()) && !event.isErased()) {
+            blanks.put(
+                name, rowOf(cursorIn(row), new TaggedValue(event.service(), new byte[0]).encode()));
+          }
+          return true;
+        });
+    blanks.forEach(ofKey::put);
   }
 
   /** False for an event that the feed still lists, and whose key has been erased. */

@@ -2,6 +2,7 @@ package dev.understudy.service.rows;
 
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.service.encoding.ScopedName;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public record KeptMessage(boolean hasEverFailed, byte[] from, long number) {
   /** Null if it is the name of a timer. */
   public static @Nullable KeptMessage of(byte[] name) {
-    if (name.length < 2 || name[0] != (byte) 0x80 || name[1] != 0) {
+    if (name.length < 2 || name[0] != (byte) 0x80 || name[1] != 0 || ScopedName.isPrefixed(name)) {
       return null;
     }
     Decoder in = new Decoder(name, 2, name.length - 2);

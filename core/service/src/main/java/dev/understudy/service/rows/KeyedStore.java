@@ -24,6 +24,14 @@ public interface KeyedStore extends Store, SystemRows {
   /** Has the running write send the command of a call to that call's key. */
   void send(byte[] to, byte[] call);
 
+  /** Erases what the running call's key owns in one service. The first one's name is empty. */
+  void eraseKeyIn(String service);
+
+  @Override
+  default void eraseKey() {
+    eraseKeyIn("");
+  }
+
   /** Whether a later version of the service than the call's has run in the cluster. */
   default boolean isSuperseded() {
     return false;
@@ -44,6 +52,6 @@ public interface KeyedStore extends Store, SystemRows {
 
   @Override
   default Rows own(String table) {
-    return new OwnRows(this, table);
+    return new OwnRows(this, "", table);
   }
 }

@@ -12,10 +12,10 @@ final class OwnRows implements Rows {
   private final byte[] owner;
   private final Rows rows;
 
-  OwnRows(KeyedStore store, String table) {
+  OwnRows(KeyedStore store, String service, String table) {
     this.store = store;
     owner = store.key();
-    rows = store.system(SystemGroups.table(owner, table));
+    rows = store.system(SystemGroups.table(owner, service, table));
   }
 
   private Rows checked() {

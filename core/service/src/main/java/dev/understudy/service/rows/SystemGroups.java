@@ -4,7 +4,7 @@ import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.Records;
-import dev.understudy.service.encoding.Names;
+import dev.understudy.service.encoding.ScopedName;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -58,8 +58,13 @@ public final class SystemGroups {
     IMPORTS
   }
 
-  /** What the name of a key's group says. The table is empty outside its space. */
-  public record OfKey(String key, Space space, String table) {}
+  /** What the name of a key's group says. Only a table and a saved state name their service. */
+  public record OfKey(String key, Space space, String service, String table) {
+    /** Whether it has the rows of all services. */
+    public boolean isShared() {
+      return space == Space.TIMERS || space == Space.EVENTS;
+    }
+  }
 
   private SystemGroups() {}
 
@@ -91,8 +96,18 @@ public final class SystemGroups {
     return ofKey(key, Space.SAVED_STATE);
   }
 
+  public static byte[] keyState(byte[] key, String service) {
+    return service.isEmpty()
+        ? keyState(key)
+        : ofKey(key, Space.SAVED_STATE, ScopedName.encode(service, ""));
+  }
+
   public static byte[] table(byte[] key, String table) {
-    return ofKey(key, Space.TABLE, Names.encode(table));
+    return table(key, "", table);
+  }
+
+  static byte[] table(byte[] key, String service, String table) {
+    return ofKey(key, Space.TABLE, ScopedName.encode(service, table));
   }
 
   /** Whether the name in that part of an array is that of a key's group. */
@@ -133,9 +148,9 @@ public final class SystemGroups {
     }
     Decoder in = new Decoder(group);
     in.skip(THROUGH_HASH_BYTES);
-    return new OfKey(
-        in.getString(),
-        Records.choose(Space.values(), in.getByte()),
-        Names.decode(Arrays.copyOfRange(group, in.position(), group.length)));
+    String key = in.getString();
+    Space space = Records.choose(Space.values(), in.getByte());
+    ScopedName table = ScopedName.decode(Arrays.copyOfRange(group, in.position(), group.length));
+    return new OfKey(key, space, table.service(), table.name());
   }
 }

@@ -27,11 +27,12 @@ public final class StateCheck {
    * Whether a key that saves this loses its row, and goes on with a new instance. Any other state
    * keeps its row, since a later version's new instances may start otherwise.
    */
-  public static boolean isNothing(Service code, byte[] saved, Supplier<byte[]> savedByNew) {
+  public static boolean isNothing(
+      Service code, String service, byte[] saved, Supplier<byte[]> savedByNew) {
     if (!Arrays.equals(saved, ABSENT)) {
       return false;
     }
-    Shape shape = code.description().keyState();
+    Shape shape = code.description().keyState(service);
     return shape != null
         && shape.kind() == Shape.Kind.OPTIONAL
         && Arrays.equals(savedByNew.get(), ABSENT);

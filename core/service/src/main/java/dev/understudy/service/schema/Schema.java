@@ -11,6 +11,7 @@ import dev.understudy.service.rows.DueIndex;
 import dev.understudy.service.schema.Shape.Kind;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,8 +22,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * All that replicas of a service must agree on, and all that a tool needs in order to call it.
  *
- * @param name the interface's simple name
- * @param methods in the order of their names
+ * <p>Several services have one schema. The first has its own names, as if it were alone, and is
+ * meant wherever a service's name is empty. An <i>added</i> one has its interface's name in front
+ * of its methods, settings and stored types.
+ *
+ * @param name the simple name of the first service's interface
+ * @param methods service by service, in the order of their names
  * @param state what the service saves from the heap; void if it uses a store
  * @param versions of a heap service's code: the one to run, then any others that a node keeps. A
  *     store service has one: a node's own, or in the enabled schema the first that any node had.
@@ -102,6 +107,87 @@ public record Schema(
         name, methods, state, settings, versions, codecs, sameOrder, lineage, keysAsGroups);
   }
 
+  /** A method's or a setting's name in the schema of all services. */
+  public static String qualified(String service, String name) {
+    return service.isEmpty() ? name : service + "." + name;
+  }
+
+  /** With another service, whose methods have their qualified names already. */
+  public Schema adding(Schema added) {
+    Stream<Choice> choices =
+        added.settings.stream()
+            .map(own -> new Choice(qualified(added.name, own.name), own.value, own.isDefault));
+    List<StoredType> stored = new ArrayList<>(Schemas.codecsOf(this));
+    stored.add(StoredType.ofService(added.name, added.groupsAreKeys));
+    Schemas.codecsOf(added).forEach(own -> stored.add(own.in(added.name)));
+    return new Schema(
+        name,
+        Stream.concat(methods.stream(), added.methods.stream()).toList(),
+        state,
+        Stream.concat(settings.stream(), choices).toList(),
+        versions,
+        stored.stream().distinct().toList(),
+        statesSameOrder || added.statesSameOrder,
+        lineage,
+        groupsAreKeys);
+  }
+
+  /** The names of the services beside the first. */
+  public List<String> addedServices() {
+    return Schemas.codecsOf(this).stream()
+        .filter(StoredType::isService)
+        .map(StoredType::service)
+        .toList();
+  }
+
+  /** The empty name of the first service, and those. */
+  public List<String> services() {
+    return Stream.concat(Stream.of(""), addedServices().stream()).toList();
+  }
+
+  /** The simple name of that service's interface. */
+  public String nameOf(String service) {
+    return service.isEmpty() ? name : service;
+  }
+
+  /** The names of all interfaces, for messages. */
+  public String names() {
+    return String.join(", ", services().stream().map(this::nameOf).toList());
+  }
+
+  /** The service whose interface has that simple name, or null if there is none. */
+  public @Nullable String serviceNamed(String simpleName) {
+    return services().stream()
+        .filter(each -> nameOf(each).equals(simpleName))
+        .findAny()
+        .orElse(null);
+  }
+
+  public String serviceOf(Signature method) {
+    return serviceIn(method.name(), addedServices());
+  }
+
+  /**
+   * The one of those services that a {@linkplain #qualified qualified} name is of, or the first.
+   */
+  public static String serviceIn(String name, Collection<String> added) {
+    String front = name.substring(0, Math.max(0, name.indexOf('.')));
+    return added.contains(front) ? front : "";
+  }
+
+  /** As {@code INTERFACE.METHOD}, also in the first service. */
+  public String fullNameOf(Signature method) {
+    return serviceOf(method).isEmpty() ? qualified(name, method.name()) : method.name();
+  }
+
+  /** Whether that service's class is marked {@code GroupsAreKeys}. */
+  public boolean groupsAreKeysIn(String service) {
+    return service.isEmpty()
+        ? groupsAreKeys
+        : Schemas.codecsOf(this).stream()
+            .anyMatch(each -> each.saysGroupsAreKeys() && each.service().equals(service));
+  }
+
   /** Whether the nodes take commands from {@link TypedMethod#statingItsResults}. */
   public boolean takesStatedResults() {
     return codecs != null;
@@ -113,7 +199,7 @@ public record Schema(
 
   /** Whether that is known without a look at the rows. */
   public boolean hasOnlyRowsOfKeys() {
-    return groupsAreKeys || keyState() != null;
+    return services().stream().allMatch(each -> groupsAreKeysIn(each) || keyState(each) != null);
   }
 
   /** For whatever needs to know what a key owns, in a service that does not use a store. */
@@ -123,8 +209,8 @@ public record Schema(
   }
 
   /** The same in one that has groups of its own, which are not known to be keys. */
-  public String sharedRowsComplaint() {
-    return name
+  public String sharedRowsComplaint(String service) {
+    return nameOf(service)
         + " keeps rows with Store.rows, so nothing tells which key they belong to. If each group"
         + " is named by its key, mark the class @GroupsAreKeys. Otherwise use Store.own";
   }
@@ -142,6 +228,10 @@ public record Schema(
     return mayHold(StoredType::isEvents);
   }
 
+  public boolean hasEventsIn(String service) {
+    return mayHold(each -> each.isEvents() && each.service().equals(service));
+  }
+
   public boolean hasOutbox() {
     return mayHold(StoredType.OUTBOX::equals);
   }
@@ -156,12 +246,16 @@ public record Schema(
         .flatMap(List::stream);
   }
 
-  /** What each key saves, or null unless the service is a {@code KeyState}. */
-  public @Nullable Shape keyState() {
+  public boolean hasKeyState() {
+    return Schemas.codecsOf(this).stream().anyMatch(StoredType::isKeyState);
+  }
+
+  /** What each key saves, or null unless that service is a {@code KeyState}. */
+  public @Nullable Shape keyState(String service) {
     return codecs == null
         ? null
         : codecs.stream()
-            .filter(StoredType::isKeyState)
+            .filter(each -> each.isKeyState() && each.service().equals(service))
             .map(StoredType::shape)
             .findAny()
             .orElse(null);
@@ -175,19 +269,31 @@ public record Schema(
   /** The value of a setting, and whether it is the one that the service takes if none is given. */
   public record Choice(String name, String value, boolean isDefault) {}
 
-  /** The method of that name. Otherwise it throws, and the message lists those that there are. */
+  /**
+   * The method of that name, or {@linkplain #fullNameOf full name}. Otherwise it throws, and the
+   * message lists those that there are.
+   */
   public Signature method(String wanted) {
     for (Signature method : methods) {
       if (method.name().equals(wanted)) {
         return method;
       }
     }
+    for (Signature method : methods) {
+      if (fullNameOf(method).equalsIgnoreCase(wanted)) {
+        return method;
+      }
+    }
     throw new IllegalArgumentException(
         "%s has no method %s; it has %s"
             .formatted(
-                name,
+                addedServices().isEmpty() ? name : "the cluster",
                 Scalars.quote(wanted),
-                String.join(", ", methods.stream().map(Signature::name).toList())));
+                String.join(
+                    ", ",
+                    methods.stream()
+                        .map(addedServices().isEmpty() ? Signature::name : this::fullNameOf)
+                        .toList())));
   }
 
   /**

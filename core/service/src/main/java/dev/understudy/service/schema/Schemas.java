@@ -76,7 +76,16 @@ public final class Schemas {
   }
 
   private static @Nullable String objection(Schema node, Schema enabled) {
-    if (!node.name().equals(enabled.name())) {
+    if (!enabled.services().stream()
+            .map(enabled::nameOf)
+            .allMatch(each -> node.serviceNamed(each) != null)
+        && !(enabled.addedServices().isEmpty() && node.addedServices().isEmpty())) {
+      return "the cluster hosts %s, but this node runs %s. Name each with --service: a service cannot be removed, nor its interface renamed."
+          .formatted(enabled.names(), node.names());
+    } else if (!node.name().equals(enabled.name()) && !node.addedServices().isEmpty()) {
+      return "the cluster's first service is %s, but this node's is %s. Give the --service for %1$s first."
+          .formatted(enabled.name(), node.name());
+    } else if (!node.name().equals(enabled.name())) {
       return "the cluster hosts %s, but this node runs %s. Choose the service with --service."
           .formatted(enabled.name(), node.name());
     }
@@ -90,10 +99,13 @@ public final class Schemas {
                 needed, offered == null ? "no such method" : "'" + offered + "'", HOW_TO_EVOLVE);
       }
     }
-    if (!enabled.state().equals(enabled.state().common(node.state()))
-        || (enabled.keyState() == null) != (node.keyState() == null)) {
-      return "the cluster keeps %s, but this node keeps %s.%s"
-          .formatted(describeState(enabled), describeState(node), HOW_TO_EVOLVE);
+    for (String service : enabled.services()) {
+      if (!enabled.state().equals(enabled.state().common(node.state()))
+          || (enabled.keyState(service) == null) != (node.keyState(service) == null)) {
+        return "the cluster keeps %s, but this node keeps %s.%s"
+            .formatted(
+                describeState(enabled, service), describeState(node, service), HOW_TO_EVOLVE);
+      }
     }
     for (StoredType stored : codecsOf(enabled)) {
       if (shapesFor(stored, enabled, node).noneMatch(stored.shape()::isContinuedBy)) {
@@ -136,6 +148,9 @@ public final class Schemas {
       return "the cluster may hold timers, but this node's service has none. Keep Timers in its constructor.";
     } else if (stored.equals(StoredType.OUTBOX)) {
       return "the cluster may hold messages, but this node's service has no outbox. Keep Outbox in its constructor.";
+    } else if (stored.isService()) {
+      return stored.service()
+          + " is marked @GroupsAreKeys in the cluster. A new version must keep the mark.";
     }
     if (stored.isEvents()) {
       return ("the cluster may hold events of %s. A new version must keep Events in its constructor,"
@@ -225,18 +240,22 @@ public final class Schemas {
       for (StoredType theirs : mine.candidates(codecsOf(one), codecsOf(other))) {
         Shape both = mine.shape().common(theirs.shape());
         if (both != null && both.isContinuedBy(theirs.shape())) {
-          shared.add(new StoredType(mine.name().equals(theirs.name()) ? mine.name() : "", both));
+          shared.add(
+              mine.name().equals(theirs.name())
+                  ? new StoredType(mine.name(), both)
+                  : new StoredType("", both).in(mine.service()));
         }
       }
     }
     return List.copyOf(shared);
   }
 
-  private static String describeState(Schema schema) {
-    if (schema.keyState() != null) {
-      return "state " + schema.keyState() + " for each key";
+  private static String describeState(Schema schema, String service) {
+    String where = service.isEmpty() ? "" : " of " + service;
+    if (schema.keyState(service) != null) {
+      return "state " + schema.keyState(service) + " for each key" + where;
     }
-    return schema.usesStore() ? "its state in a Store" : "state " + schema.state();
+    return schema.usesStore() ? "its state in a Store" + where : "state " + schema.state();
   }
 
   /** What two nodes can both run. It includes any schema to which neither has an objection. */

@@ -23,17 +23,57 @@ public record StoredType(String name, Shape shape) {
   /** The name under which the type of a service's events is listed. */
   public static final String EVENTS = "(Events)";
 
-  public boolean isEvents() {
-    return name.equals(EVENTS);
+  /** Stands between the name of an added service and that of its type. No Java type has it. */
+  private static final char SCOPE = ':';
+
+  /** Listed for each added service, with a constant for each of its marks. */
+  private static final String SERVICE = "(Service)";
+
+  private static final String GROUPS_ARE_KEYS = "GroupsAreKeys";
+
+  static StoredType ofService(String service, boolean groupsAreKeys) {
+    List<Field> marks = groupsAreKeys ? List.of(new Field(GROUPS_ARE_KEYS, Shape.VOID)) : List.of();
+    return new StoredType(SERVICE, new Shape(Shape.Kind.ENUM, marks)).in(service);
   }
 
-  /** Whether it stands for a {@code Codec}, and for none of the framework's own rows. */
+  /** This type as one of that service. All services share the timers' and the messages' work. */
+  StoredType in(String service) {
+    return service.isEmpty() || equals(TIMERS) || equals(OUTBOX)
+        ? this
+        : new StoredType(service + SCOPE + name, shape);
+  }
+
+  /** The added service that stores it, or empty for the first. */
+  public String service() {
+    return name.substring(0, Math.max(0, name.indexOf(SCOPE)));
+  }
+
+  private boolean is(String kind) {
+    return name.substring(name.indexOf(SCOPE) + 1).equals(kind);
+  }
+
+  boolean isService() {
+    return is(SERVICE);
+  }
+
+  boolean saysGroupsAreKeys() {
+    return isService() && shape.hasPart(GROUPS_ARE_KEYS);
+  }
+
+  public boolean isEvents() {
+    return is(EVENTS);
+  }
+
+  /**
+   * Whether it stands for a {@code Codec} of the first service, and for none of the framework's own
+   * rows.
+   */
   boolean isCodec() {
-    return !name.startsWith("(");
+    return !name.startsWith("(") && service().isEmpty();
   }
 
   boolean isKeyState() {
-    return name.equals(KEY_STATE);
+    return is(KEY_STATE);
   }
 
   /**
@@ -42,6 +82,7 @@ public record StoredType(String name, Shape shape) {
    */
   List<StoredType> candidates(List<StoredType> peers, List<StoredType> others) {
     return others.stream()
+        .filter(other -> other.service().equals(service()) && other.isService() == isService())
         .filter(other -> other.isEvents() == isEvents())
         .filter(other -> other.isKeyState() == isKeyState())
         .filter(other -> other.equals(TIMERS) == equals(TIMERS))

@@ -89,14 +89,14 @@ public final class UpgradeRules {
       return null;
     }
     Schema target = Schema.decode(enabledSchema);
-    CodeHistory tried = Schema.decode(savedSchema).lineage();
+    Schema saved = Schema.decode(savedSchema);
     return Stream.concat(
-            tried.codecs().stream()
+            triedCodecs(saved).stream()
                 .flatMap(
                     each ->
                         unmatched(each, Schemas.codecsOf(target), Shape::isContinuedBy).stream())
                 .map(StoredType::toString),
-            tried.writes().stream()
+            saved.lineage().writes().stream()
                 .filter(each -> isBeyond(each, target))
                 .map(each -> "calls of '" + each + "'"))
         .findFirst()
@@ -148,8 +148,8 @@ public final class UpgradeRules {
    * node may go back to fewer codecs, but not have another in the place of one.
    */
   private static @Nullable String replacedCodec(Schema node, Schema enabled) {
-    List<StoredType> own = Schemas.codecsOf(node);
-    List<List<StoredType>> tried = enabled.lineage().codecs();
+    List<StoredType> own = ofEnabledServices(Schemas.codecsOf(node), enabled);
+    List<List<StoredType>> tried = triedCodecs(enabled);
     if (tried.contains(own) || areEnabled(own, enabled)) {
       return null;
     }
@@ -160,6 +160,17 @@ public final class UpgradeRules {
       }
     }
     return null;
+  }
+
+  private static List<List<StoredType>> triedCodecs(Schema enabled) {
+    return enabled.lineage().codecs().stream()
+        .map(each -> ofEnabledServices(each, enabled))
+        .toList();
+  }
+
+  /** An added service runs no call until it is enabled, so before that it has stored nothing. */
+  private static List<StoredType> ofEnabledServices(List<StoredType> codecs, Schema enabled) {
+    return codecs.stream().filter(each -> enabled.services().contains(each.service())).toList();
   }
 
   private static boolean areRelated(Shape one, Shape other) {

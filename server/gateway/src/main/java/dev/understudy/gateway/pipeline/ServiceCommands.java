@@ -70,12 +70,12 @@ final class ServiceCommands {
   private void load() {
     schema = Schema.decode(client.schema());
     for (Signature method : schema.methods()) {
-      methods.put(commandName(method.name()), method);
+      methods.put(commandName(method), method);
     }
   }
 
-  private String commandName(String method) {
-    return (schema.name() + "." + method).toUpperCase(Locale.ROOT);
+  private String commandName(Signature method) {
+    return schema.fullNameOf(method).toUpperCase(Locale.ROOT);
   }
 
   /**
@@ -86,7 +86,7 @@ final class ServiceCommands {
     news.await(
         fresh -> {
           if (fresh) {
-            then.accept(Optional.of(methods.getOrDefault(commandName(method.name()), method)));
+            then.accept(Optional.of(methods.getOrDefault(commandName(method), method)));
           } else {
             client.read(
                 key,
@@ -209,9 +209,8 @@ final class ServiceCommands {
       String text =
           "unknown command '%.60s'; the service has %s"
               .formatted(name, String.join(", ", methods.keySet()));
-      throw name.startsWith(commandName(""))
-          ? new UnknownPart(text)
-          : new IllegalArgumentException(text);
+      // With a dot it may be of a service that has been added since.
+      throw name.contains(".") ? new UnknownPart(text) : new IllegalArgumentException(text);
     }
     return method;
   }
@@ -251,7 +250,7 @@ final class ServiceCommands {
   }
 
   private Reply.Failure usage(String form, Invocation call) {
-    return Reply.Failure.usage(form.formatted(commandName(call.method().name())));
+    return Reply.Failure.usage(form.formatted(commandName(call.method())));
   }
 
   /** A partition keeps an id until its time has passed, so a wrong clock would fill its table. */

@@ -58,8 +58,8 @@ public final class Classpath {
   }
 
   /** The version of a service whose code is in these entries, or in those that they name. */
-  public static long versionOf(Class<?> service, List<Path> entries) throws IOException {
-    return version(service.getName(), withReferenced(entries));
+  public static long versionOf(String classNames, List<Path> entries) throws IOException {
+    return version(classNames, withReferenced(entries));
   }
 
   /** Names a version by its class and its files' contents, so a rebuilt jar keeps its name. */

@@ -4,7 +4,6 @@ import dev.understudy.api.Store;
 import dev.understudy.runtime.Leash;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.ClassReloads;
-import dev.understudy.service.ContextLoader;
 import dev.understudy.service.ReleasedMachine;
 import dev.understudy.service.Service;
 import dev.understudy.service.Services;
@@ -24,7 +23,7 @@ public final class ReloadingService implements Service {
   /** Takes a service that a {@link LeashedLoader} has loaded. */
   public ReloadingService(BoundService first, ClassGenerations generations) {
     this.generations = generations;
-    if (first.implementation().getClassLoader() instanceof LeashedLoader loader) {
+    if (first.loader() instanceof LeashedLoader loader) {
       generations.add(loader);
     }
     current = new Loaded(first.checkedBy(Leash::check), generations.generation());
@@ -39,15 +38,9 @@ public final class ReloadingService implements Service {
   }
 
   private BoundService reload(BoundService old) {
-    Class<?> type = old.implementation();
-    LeashedLoader loader = ((LeashedLoader) type.getClassLoader()).anew();
+    LeashedLoader loader = ((LeashedLoader) old.loader()).anew();
     generations.add(loader);
-    try {
-      return Services.bind(
-          ContextLoader.initialise(type.getName(), loader), old.description().settingValues());
-    } catch (ClassNotFoundException missing) {
-      throw new LinkageError("cannot load " + type.getName() + " again", missing);
-    }
+    return Services.bindAnew(old, loader);
   }
 
   @Override

@@ -21,22 +21,23 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options that choose the hosted service. */
+/** The options that choose the hosted services. */
 public final class ServiceOptions {
   private static final String SETTING = "--setting=";
 
   @Option(
       names = "--service",
       paramLabel = "CLASS",
-      description = "The class that implements the service. Default: the inbox.")
-  private @Nullable String className;
+      split = ",",
+      description =
+          "The class that implements the service. Repeat it for several, always with the same one first. Default: the inbox.")
+  private List<String> classNames = new ArrayList<>();
 
   @Option(
       names = "--classpath",
@@ -53,37 +54,45 @@ public final class ServiceOptions {
   private @Nullable ClassLoader loader;
 
   public boolean isInbox() {
-    return className == null || className.equals(StoredInbox.class.getName());
+    return classNames.isEmpty() || classNames.equals(List.of(StoredInbox.class.getName()));
   }
 
   /** For a command that may take the class from a file, and so knows only late. */
   public void requireNoLoneClasspath() {
-    if (className == null && !classpath.isEmpty()) {
+    if (classNames.isEmpty() && !classpath.isEmpty()) {
       throw new IllegalArgumentException("--classpath has no effect without --service");
     }
   }
 
-  /** Names the class, unless an option has. */
-  public void defaultTo(String name) {
-    className = Objects.requireNonNullElse(className, name);
+  /** Names the classes, separated by commas, unless an option has. */
+  public void defaultTo(String names) {
+    if (classNames.isEmpty()) {
+      classNames = List.of(names.split(","));
+    }
   }
 
   public Map<String, String> settings() {
     return settings;
   }
 
-  public Class<?> implementation() {
-    return className == null ? StoredInbox.class : load(className);
+  public List<Class<?>> implementations() {
+    return classNames.isEmpty()
+        ? List.of(StoredInbox.class)
+        : classNames.stream().<Class<?>>map(this::load).toList();
   }
 
   public BoundService bind() {
-    return Services.bind(implementation(), settings);
+    return Services.bind(implementations(), settings);
   }
 
   /** Binds the service for a node, from a copy of its code that no deployment replaces. */
   public BoundService bindCopyIn(Path nodeDirectory) throws IOException {
-    if (className != null && isTakenFromClasspath(className)) {
-      loader = KeptVersions.copyOf(nodeDirectory, className, entries().toList());
+    for (String name : classNames) {
+      if (isTakenFromClasspath(name)) {
+        loader =
+            KeptVersions.copyOf(nodeDirectory, String.join(",", classNames), entries().toList());
+        break;
+      }
     }
     return bind();
   }
@@ -101,7 +110,7 @@ public final class ServiceOptions {
    * Understudy's own classes, where no other version could be loaded.
    */
   public Service host(BoundService bound, Path nodeDirectory) throws IOException {
-    if (bound.implementation().getClassLoader() != loader) {
+    if (bound.loader() != loader) {
       return bound;
     }
     // The node may come to replace these classes, and must then be able to free them.
@@ -113,7 +122,7 @@ public final class ServiceOptions {
           "A call that fills the heap within the JDK will end this node, which cannot put its checks there: "
               + impossible);
     }
-    long version = Classpath.versionOf(bound.implementation(), entries().toList());
+    long version = Classpath.versionOf(bound.classNames(), entries().toList());
     ClassGenerations generations =
         new ClassGenerations(KeptVersions.restartsFile(nodeDirectory, version));
     if (!bound.usesStore()) {
@@ -125,9 +134,9 @@ public final class ServiceOptions {
   /** The schema that a node with these options would register with. */
   public byte[] schema() throws IOException {
     BoundService bound = bind();
-    return bound.implementation().getClassLoader() != loader
+    return bound.loader() != loader
         ? bound.schema()
-        : new NamedService(bound, Classpath.versionOf(bound.implementation(), entries().toList()))
+        : new NamedService(bound, Classpath.versionOf(bound.classNames(), entries().toList()))
             .schema();
   }
 
@@ -152,8 +161,8 @@ public final class ServiceOptions {
   /** The same options, for a process that this one starts. */
   public List<String> arguments() {
     List<String> arguments = new ArrayList<>();
-    if (className != null) {
-      arguments.add("--service=" + className);
+    if (!classNames.isEmpty()) {
+      arguments.add("--service=" + String.join(",", classNames));
     }
     if (!classpath.isEmpty()) {
       arguments.add(

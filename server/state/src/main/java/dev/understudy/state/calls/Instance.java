@@ -7,14 +7,17 @@ import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.Misuse;
 import dev.understudy.service.NamedService;
 import dev.understudy.service.Service;
+import dev.understudy.service.ServiceSwitch;
 import dev.understudy.service.StateMachine;
 import dev.understudy.service.VersionGap;
 import dev.understudy.service.Versions;
 import dev.understudy.service.call.CallPeek;
 import dev.understudy.service.call.DroppedResults;
+import dev.understudy.service.encoding.ScopedName;
 import dev.understudy.service.encoding.SpareRoom;
 import dev.understudy.service.erasure.Erasure;
 import dev.understudy.service.erasure.KeyRows;
+import dev.understudy.service.rows.ServiceStore;
 import dev.understudy.service.schema.Schema;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.mail.Marks;
@@ -28,6 +31,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -138,8 +142,23 @@ final class Instance {
     if (erasedMillis == UNREAD) {
       erasedMillis = service.usesStore() ? Erasure.latestMillis(store) : Long.MIN_VALUE;
     }
-    return request.write().issuedMillis() <= erasedMillis
-        && Erasure.of(store, store.key()).follows(request.write(), request.entry().wallMillis());
+    if (request.write().issuedMillis() > erasedMillis) {
+      return false;
+    }
+    String called =
+        Schema.serviceIn(
+            service.methodOf(request.bytes(), request.offset(), request.length()),
+            schema().addedServices());
+    return Stream.of(store.key(), erasedNameIn(called))
+        .anyMatch(
+            name -> Erasure.of(store, name).follows(request.write(), request.entry().wallMillis()));
+  }
+
+  /** Under which one service's erasure of the key is noted. That of all is under the key itself. */
+  private byte[] erasedNameIn(String name) {
+    return schema().addedServices().isEmpty()
+        ? store.key()
+        : ScopedName.prefixed(name, store.key());
   }
 
   /** No caller hears of a system command's exception, so its call is dropped and can be retried. */
@@ -217,9 +236,18 @@ final class Instance {
     if (service instanceof Versions versions) {
       return new HeapMachine(versions, store, CallRows::new);
     }
-    return service.hasKeyState()
-        ? new KeyMachine(service, store, CallRows::new, this::partitionsInUse, shared.checkedStates)
-        : service.open(store);
+    return ServiceSwitch.open(schema(), this::open);
+  }
+
+  private StateMachine open(String name) {
+    if (!name.isEmpty() && !shared.host.events().isEnabled(name)) {
+      throw new VersionGap(
+          "is of " + name + ", which waits until every node hosts it, and for feature level 3");
+    }
+    return service.hasKeyState() && schema().keyState(name) != null
+        ? new KeyMachine(
+            service, name, store, CallRows::new, this::partitionsInUse, shared.checkedStates)
+        : service.open(ServiceStore.of(store, name));
   }
 
   private final class Running implements GuardedStore.RunningCall {
@@ -261,12 +289,13 @@ final class Instance {
     }
 
     @Override
-    public void eraseKey() {
+    public void eraseKeyIn(String name) {
       if (shared.host.events().level() < Levels.THIRD) {
         throw call()
             .failWith(new VersionGap("would erase its key, which waits for feature level 3"));
       }
-      KeyRows owned = new KeyRows(store, schema(), new String(key(), StandardCharsets.UTF_8));
+      KeyRows owned =
+          new KeyRows(store, schema(), new String(key(), StandardCharsets.UTF_8), List.of(name));
       String objection = owned.objection();
       if (objection != null) {
         throw new Misuse(objection);
@@ -275,7 +304,7 @@ final class Instance {
       Request request = Objects.requireNonNull(call().request());
       long wallMillis = request.entry().wallMillis();
       long madeMillis = request.handler() == null ? request.write().issuedMillis() : wallMillis;
-      Erasure.note(store, key(), request.write(), Math.min(madeMillis, wallMillis));
+      Erasure.note(store, erasedNameIn(name), request.write(), Math.min(madeMillis, wallMillis));
       erasedMillis = UNREAD;
     }
   }

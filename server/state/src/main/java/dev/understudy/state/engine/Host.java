@@ -73,6 +73,11 @@ public record Host(
       return CodeHistory.NONE;
     }
 
+    /** Whether an added service may run, on any thread. */
+    default boolean isEnabled(String service) {
+      return true;
+    }
+
     /** It is asked on any thread. */
     default BlockedKeys jams() {
       return new BlockedKeys(0, () -> false);

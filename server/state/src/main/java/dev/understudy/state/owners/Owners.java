@@ -1,7 +1,7 @@
 package dev.understudy.state.owners;
 
 import dev.understudy.protocol.Partitioning;
-import dev.understudy.service.encoding.Names;
+import dev.understudy.service.encoding.ScopedName;
 import dev.understudy.service.rows.SystemGroups;
 import dev.understudy.service.schema.Schema;
 import org.jspecify.annotations.Nullable;
@@ -31,13 +31,14 @@ public final class Owners {
     } else if (SystemGroups.spaceOf(group) != null) {
       return null;
     }
-    String name = Names.decode(group);
-    if (!schema.groupsAreKeys()) {
-      throw new IllegalArgumentException(schema.sharedRowsComplaint());
+    ScopedName scoped = ScopedName.decode(group);
+    String name = scoped.name();
+    if (!schema.groupsAreKeysIn(scoped.service())) {
+      throw new IllegalArgumentException(schema.sharedRowsComplaint(scoped.service()));
     } else if (Partitioning.partitionOf(name, partitions) != partition) {
       throw new IllegalArgumentException(
           "%s is marked @GroupsAreKeys, but partition %d has a group that none of its keys names. `export` shows the groups"
-              .formatted(schema.name(), partition));
+              .formatted(schema.nameOf(scoped.service()), partition));
     }
     return name;
   }

@@ -35,7 +35,7 @@ public final class GuardedStore implements KeyedStore {
 
     List<byte[]> groupNames(byte[] prefix, int limit);
 
-    void eraseKey();
+    void eraseKeyIn(String service);
   }
 
   /** For calls that earlier releases logged, which had none of those. */
@@ -85,9 +85,9 @@ public final class GuardedStore implements KeyedStore {
   }
 
   @Override
-  public void eraseKey() {
+  public void eraseKeyIn(String service) {
     requireWritable();
-    running().eraseKey();
+    running().eraseKeyIn(service);
     erasures++;
   }
 

@@ -15,9 +15,9 @@ public final class CheckedStates {
   private int added;
 
   /** Returns whether it was here. A write is about to replace it, so its slot is made free. */
-  boolean take(byte[] row) {
+  boolean take(String service, byte[] row) {
     long[] all = slots;
-    long print = fingerprintOf(row);
+    long print = fingerprintOf(service, row);
     boolean isKnown = all[slotOf(print, all)] == print;
     if (isKnown) {
       all[slotOf(print, all)] = 0;
@@ -26,7 +26,7 @@ public final class CheckedStates {
     return isKnown;
   }
 
-  void add(byte[] row) {
+  void add(String service, byte[] row) {
     long[] all = slots;
     if (all.length < MOST_SLOTS && ++added > all.length / 2) {
       long[] more = new long[2 * all.length];
@@ -38,7 +38,7 @@ public final class CheckedStates {
       slots = more;
       all = more;
     }
-    long print = fingerprintOf(row);
+    long print = fingerprintOf(service, row);
     all[slotOf(print, all)] = print;
   }
 
@@ -47,11 +47,11 @@ public final class CheckedStates {
   }
 
   /** Two checksums with different polynomials, which the processor makes faster than any hash. */
-  private static long fingerprintOf(byte[] row) {
+  private static long fingerprintOf(String service, byte[] row) {
     CRC32 second = new CRC32();
     second.update(row);
     return Long.MIN_VALUE
         | second.getValue() << Integer.SIZE
-        | Integer.toUnsignedLong(Checksums.of(row, 0, row.length));
+        | Integer.toUnsignedLong(Checksums.of(row, 0, row.length) ^ service.hashCode());
   }
 }

@@ -1,9 +1,11 @@
 package dev.understudy.state.saved;
 
 import dev.understudy.api.Rows;
+import dev.understudy.api.Store;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
 import dev.understudy.service.rows.RowLimits;
+import dev.understudy.service.rows.ServiceStore;
 import dev.understudy.service.rows.SystemGroups;
 import dev.understudy.service.saved.StateCheck;
 import dev.understudy.state.rows.Groups;
@@ -40,7 +42,9 @@ public final class KeyMachine implements StateMachine {
   private static final byte[] ROW = {};
 
   private final Service code;
+  private final String service;
   private final GuardedStore store;
+  private final Store seen;
   private final Groups groups;
   private final IntSupplier partitionsInUse;
   private final CheckedStates checked;
@@ -65,6 +69,7 @@ public final class KeyMachine implements StateMachine {
   /** It must not be used after one of its methods has thrown. */
   public KeyMachine(
       Service code,
+      String service,
       GuardedStore store,
       Groups groups,
       IntSupplier partitionsInUse,
@@ -72,7 +77,9 @@ public final class KeyMachine implements StateMachine {
     this.checked = checked;
     this.partitionsInUse = partitionsInUse;
     this.code = code;
+    this.service = service;
     this.store = store;
+    seen = ServiceStore.of(store, service);
     this.groups = groups;
   }
 
@@ -85,8 +92,8 @@ public final class KeyMachine implements StateMachine {
   @Override
   public byte[] write(byte[] command, long wallMillis, long seed) {
     Loaded before = loadFor(command);
-    if (before.row != null && !checked.take(before.row)) {
-      Saving.requireStoredIsKept(stateIn(before.row), code.open(store));
+    if (before.row != null && !checked.take(service, before.row)) {
+      Saving.requireStoredIsKept(stateIn(before.row), code.open(seen));
     }
     int erasures = store.erasures();
     byte[] result = before.instance.write(command, wallMillis, seed);
@@ -97,8 +104,8 @@ public final class KeyMachine implements StateMachine {
     byte[] saved = Saving.save(before.instance);
     byte[] row = rowOf(saved);
     if (row != null) {
-      Saving.requireWrittenIsKept(saved, code.open(store));
-      checked.add(row);
+      Saving.requireWrittenIsKept(saved, code.open(seen));
+      checked.add(service, row);
     }
     if (!Arrays.equals(row, before.row)) {
       Rows rows = groups.rows(before.group);
@@ -109,7 +116,7 @@ public final class KeyMachine implements StateMachine {
       }
     }
     if (isWorthKeeping(row)) {
-      remember(new Loaded(before.group, Saving.load(saved, code.open(store)), row));
+      remember(new Loaded(before.group, Saving.load(saved, code.open(seen)), row));
     } else {
       forget(before.group);
     }
@@ -122,7 +129,7 @@ public final class KeyMachine implements StateMachine {
   }
 
   private Loaded loadFor(byte[] command) {
-    byte[] group = SystemGroups.keyState(code.keyOf(command, 0, command.length));
+    byte[] group = SystemGroups.keyState(code.keyOf(command, 0, command.length), service);
     Loaded known = cache.isEmpty() ? null : cache.get(ByteBuffer.wrap(group));
     if (known != null) {
       return known;
@@ -130,7 +137,7 @@ public final class KeyMachine implements StateMachine {
       throw new Breach("has a key of over 65,000 bytes");
     }
     byte[] row = groups.rows(group).get(ROW);
-    StateMachine fresh = code.open(store);
+    StateMachine fresh = code.open(seen);
     Loaded loaded = new Loaded(group, row == null ? fresh : Saving.load(stateIn(row), fresh), row);
     if (isWorthKeeping(row)) {
       remember(loaded);
@@ -152,14 +159,14 @@ public final class KeyMachine implements StateMachine {
       throw new Breach(
           "left its key with a state of over 1 MiB, which is saved whole at each write: keep so much in a Store");
     }
-    return StateCheck.isNothing(code, saved, this::savedByNew)
+    return StateCheck.isNothing(code, service, saved, this::savedByNew)
         ? null
         : ByteBuffer.allocate(1 + saved.length).put(FORMAT).put(saved).array();
   }
 
   private byte[] savedByNew() {
     if (savedByNew == null) {
-      savedByNew = Saving.save(code.open(store));
+      savedByNew = Saving.save(code.open(seen));
     }
     return savedByNew;
   }

@@ -1,5 +1,6 @@
 package dev.understudy.state.saved;
 
+import dev.understudy.service.encoding.TaggedValue;
 import dev.understudy.service.rows.SystemGroups;
 import java.util.Arrays;
 import java.util.Map;
@@ -13,7 +14,7 @@ public final class SavedStateFinder {
   private final Map<byte[], byte[]> heapRows = new TreeMap<>(Arrays::compare);
   private final BiConsumer<String, byte[]> keyStates;
 
-  /** The consumer gets each key and its state, as their row comes. */
+  /** The consumer gets each key and its state as a {@link TaggedValue}, as their row comes. */
   public SavedStateFinder(BiConsumer<String, byte[]> keyStates) {
     this.keyStates = keyStates;
   }
@@ -22,8 +23,9 @@ public final class SavedStateFinder {
     if (Arrays.equals(group, SystemGroups.heapState())) {
       heapRows.put(key, value);
     } else if (SystemGroups.spaceOf(group) == SystemGroups.Space.SAVED_STATE) {
-      String owner = Objects.requireNonNull(SystemGroups.parse(group)).key();
-      keyStates.accept(owner, KeyMachine.stateIn(value));
+      SystemGroups.OfKey owner = Objects.requireNonNull(SystemGroups.parse(group));
+      keyStates.accept(
+          owner.key(), new TaggedValue(owner.service(), KeyMachine.stateIn(value)).encode());
     }
   }
 

@@ -2,6 +2,8 @@ package dev.understudy.state.saved;
 
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
+import dev.understudy.service.encoding.TaggedValue;
+import dev.understudy.service.rows.ServiceStore;
 import dev.understudy.state.rows.GroupTable;
 import dev.understudy.state.rows.GuardedStore;
 import dev.understudy.state.work.Invocation;
@@ -36,8 +38,11 @@ public final class Saving {
   }
 
   /** Throws the error that would drop a write which found that state, and left it as it was. */
-  public static void rehearseWrite(Service code, byte[] stored) {
-    Supplier<StateMachine> instances = () -> code.open(new GuardedStore(new GroupTable(0)));
+  public static void rehearseWrite(Service code, byte[] tagged) {
+    TaggedValue state = TaggedValue.decode(tagged);
+    byte[] stored = state.value();
+    Supplier<StateMachine> instances =
+        () -> code.open(ServiceStore.of(new GuardedStore(new GroupTable(0)), state.service()));
     requireStoredIsKept(stored, instances.get());
     requireWrittenIsKept(save(load(stored, instances.get())), instances.get());
   }

@@ -3,7 +3,7 @@ package dev.understudy.simulation.check;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
-import dev.understudy.service.encoding.Names;
+import dev.understudy.service.encoding.ScopedName;
 import dev.understudy.service.rows.DueIndex;
 import dev.understudy.service.rows.RowLimits;
 import dev.understudy.service.rows.SystemGroups;
@@ -108,7 +108,7 @@ public final class ErasedForGood {
     SystemGroups.OfKey owner = SystemGroups.parse(group);
     return owner != null
         ? owner.key()
-        : SystemGroups.spaceOf(group) == null ? Names.decode(group) : null;
+        : SystemGroups.spaceOf(group) == null ? ScopedName.decode(group).name() : null;
   }
 
   /** A recovery has left just those entries. */

@@ -1,5 +1,6 @@
 package dev.understudy.simulation.junit;
 
+import dev.understudy.service.Services;
 import dev.understudy.settings.OtherBuild;
 import dev.understudy.simulation.Subject;
 import dev.understudy.workload.load.Workload;
@@ -42,11 +43,15 @@ final class SeedsExtension implements TestTemplateInvocationContextProvider {
       settings.put(parts[0], parts[1]);
     }
     Class<?> workload = test.workload() == Workload.class ? null : test.workload();
+    List<Class<?>> classes = List.of(test.service());
     Subject subject =
         test.upgradeFrom().isEmpty()
-            ? Subject.of(test.service(), settings, workload)
-            : Subject.of(OtherBuild.load(test.service(), test.upgradeFrom()), settings, workload)
-                .upgradedTo(test.service());
+            ? Subject.of(classes, settings, workload)
+            : Subject.of(
+                    OtherBuild.load(classes, Services.loaderOf(classes), test.upgradeFrom()),
+                    settings,
+                    workload)
+                .upgradedTo(classes);
     Scenario replay =
         context
             .getConfigurationParameter("understudy.scenario")

@@ -26,8 +26,8 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @TestTemplate
 @ExtendWith(SeedsExtension.class)
 public @interface UnderFaults {
-  /** The class that implements the service. */
-  Class<?> service();
+  /** The class that implements the service, or those of several in one deployment. */
+  Class<?>[] service();
 
   /** The service's settings, each as {@code NAME=VALUE}. */
   String[] settings() default {};

@@ -54,7 +54,7 @@ public final class Checker {
     this.invariants = invariants;
     if (!invariants.isOwnModel()) {
       judge = requests -> null;
-    } else if (service.implementation() == StoredInbox.class) {
+    } else if (service.implementations().equals(List.of(StoredInbox.class))) {
       judge =
           new InboxJudge(
               Integer.parseInt(
@@ -72,19 +72,29 @@ public final class Checker {
   public static Verdict checkFile(
       Path file, Class<?> implementation, Map<String, String> settings, Invariants invariants)
       throws IOException {
-    Schema schema = Services.bind(implementation, settings).description();
+    return checkFile(file, List.of(implementation), settings, invariants);
+  }
+
+  /** The same for several services. */
+  public static Verdict checkFile(
+      Path file,
+      List<Class<?>> implementations,
+      Map<String, String> settings,
+      Invariants invariants)
+      throws IOException {
+    Schema schema = Services.bind(implementations, settings).description();
     History history =
         HistoryFile.read(
             file,
             request -> {
               ModelJudge.command(schema.method(request.op()), request);
-              if (implementation == StoredInbox.class && request.error() == null) {
+              if (implementations.equals(List.of(StoredInbox.class)) && request.error() == null) {
                 InboxCall unused = new InboxCall(request, 0);
               }
             });
     Map<String, String> all = new TreeMap<>(history.settings());
     all.putAll(settings);
-    Checker checker = new Checker(Services.bind(implementation, all), invariants);
+    Checker checker = new Checker(Services.bind(implementations, all), invariants);
     LongAdder unread = new LongAdder();
     Verdict verdict =
         checker.check(

@@ -26,7 +26,7 @@ final class KeyModel {
     this.reruns = reruns;
     this.store = store;
     service = reruns.versions().get(0);
-    machine = new ModelInstance(service, () -> service.open(store), reruns.watcher(), saved);
+    machine = new ModelInstance(service, store, () -> {}, reruns.watcher(), saved);
   }
 
   Signature methodOf(Request request) {

@@ -1,8 +1,14 @@
 package dev.understudy.workload.check;
 
+import dev.understudy.service.BoundService;
 import dev.understudy.service.Service;
+import dev.understudy.service.ServiceSwitch;
 import dev.understudy.service.StateMachine;
+import dev.understudy.service.rows.KeyedStore;
+import dev.understudy.service.rows.ServiceStore;
 import dev.understudy.service.saved.StateCheck;
+import dev.understudy.service.schema.Schema;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +24,21 @@ final class ModelInstance {
 
   /** The state is empty if none has been saved. */
   ModelInstance(
-      Service service, Supplier<StateMachine> code, HostedMachine.Watcher watcher, byte[] saved) {
-    instances = () -> new HostedMachine(code.get(), watcher);
+      BoundService service,
+      KeyedStore store,
+      Runnable onContextUsed,
+      HostedMachine.Watcher watcher,
+      byte[] saved) {
+    Schema schema = service.description();
+    Function<String, StateMachine> opener =
+        name -> {
+          Supplier<StateMachine> own =
+              () -> service.open(ServiceStore.of(store, name), onContextUsed);
+          return schema.addedServices().isEmpty() || schema.keyState(name) == null
+              ? own.get()
+              : new ModelKeyState(service, name, store, own);
+        };
+    instances = () -> new HostedMachine(ServiceSwitch.open(schema, opener), watcher);
     this.service = service;
     this.saved = saved;
   }
@@ -35,7 +54,7 @@ final class ModelInstance {
           byte[] result = machine().write(command, inputs.wallMillis(), inputs.seed());
           saved = machine().saveState();
           machine = saved.length == 0 ? machine : null;
-          if (StateCheck.isNothing(service, saved, () -> instances.get().saveState())) {
+          if (StateCheck.isNothing(service, "", saved, () -> instances.get().saveState())) {
             saved = new byte[0];
           }
           return result;

@@ -221,8 +221,7 @@ final class ModelJudge implements Judge {
 
   private long digestOfRun(BoundService code, String key, List<Step> steps) {
     ModelStore store = new ModelStore(key);
-    ModelInstance machine =
-        new ModelInstance(code, () -> code.open(store), reruns.watcher(), new byte[0]);
+    ModelInstance machine = new ModelInstance(code, store, () -> {}, reruns.watcher(), new byte[0]);
     long digest = 0;
     for (Step step : steps) {
       byte[] result =
@@ -359,10 +358,7 @@ final class ModelJudge implements Judge {
 
     private ModelInstance open(int wanted) {
       return new ModelInstance(
-          versions.get(wanted),
-          () -> versions.get(wanted).open(store, () -> trial.usedContext = true),
-          reruns.watcher(),
-          heap);
+          versions.get(wanted), store, () -> trial.usedContext = true, reruns.watcher(), heap);
     }
 
     /** Saves the state, and places the reads that it explains. */

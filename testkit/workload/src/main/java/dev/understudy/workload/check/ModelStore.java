@@ -2,9 +2,11 @@ package dev.understudy.workload.check;
 
 import dev.understudy.api.Rows;
 import dev.understudy.service.encoding.Names;
+import dev.understudy.service.encoding.ScopedName;
 import dev.understudy.service.events.EventWriter;
 import dev.understudy.service.rows.KeyedStore;
 import dev.understudy.service.rows.RowLimits;
+import dev.understudy.service.rows.SystemGroups;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -13,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -92,9 +95,26 @@ final class ModelStore implements KeyedStore {
   }
 
   @Override
-  public void eraseKey() {
-    groups.values().forEach(Map::clear);
-    hash = 0;
+  public void eraseKeyIn(String service) {
+    for (byte[] group : List.copyOf(groups.keySet())) {
+      SystemGroups.OfKey parsed = SystemGroups.parse(group);
+      for (byte[] row : List.copyOf(Objects.requireNonNull(groups.get(group)).keySet())) {
+        if (service.equals(serviceOf(group, parsed, row))) {
+          system(group).delete(row);
+        }
+      }
+    }
+  }
+
+  /** The due index and the counts are the partition's, and no call reads them. */
+  private static @Nullable String serviceOf(
+      byte[] group, SystemGroups.@Nullable OfKey owner, byte[] row) {
+    if (owner == null) {
+      return SystemGroups.spaceOf(group) == null ? ScopedName.decode(group).service() : null;
+    }
+    return owner.isShared() && ScopedName.isPrefixed(row)
+        ? ScopedName.decode(row).service()
+        : owner.service();
   }
 
   /** What has been sent since this was last asked. */

@@ -2,6 +2,8 @@ package dev.understudy.workload.clock;
 
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
+import java.util.List;
+import java.util.Objects;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
 
@@ -19,28 +21,21 @@ public final class ShiftedCopy extends ClassLoader {
         }
       };
 
-  private final CodeLocations codeLocations;
+  private final List<CodeLocations> codeLocations;
 
-  private ShiftedCopy(Class<?> original) {
-    super(original.getClassLoader());
-    codeLocations = HOMES.get(original);
+  private ShiftedCopy(BoundService service) {
+    super(service.loader());
+    codeLocations = service.implementations().stream().map(HOMES::get).toList();
   }
 
   /** Whether its code can read the real clock, or has randomness of its own. */
   public static boolean mayDifferFrom(BoundService service) {
-    return HOMES.get(service.implementation()).mayVary();
+    return service.implementations().stream().map(HOMES::get).anyMatch(CodeLocations::mayVary);
   }
 
   /** A new copy, whose static fields no call has changed. */
   public static BoundService of(BoundService service) {
-    Class<?> original = service.implementation();
-    try {
-      return Services.bind(
-          new ShiftedCopy(original).loadClass(original.getName()),
-          service.description().settingValues());
-    } catch (ClassNotFoundException impossible) {
-      throw new IllegalStateException(impossible);
-    }
+    return Services.bindAnew(service, new ShiftedCopy(service));
   }
 
   @Override
@@ -50,7 +45,12 @@ public final class ShiftedCopy extends ClassLoader {
     if (loaded != null) {
       return loaded;
     }
-    ClassReader reader = codeLocations.read(name);
+    ClassReader reader =
+        codeLocations.stream()
+            .map(each -> each.read(name))
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
     if (reader == null) {
       return super.loadClass(name, resolve);
     }

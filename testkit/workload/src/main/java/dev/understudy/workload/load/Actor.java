@@ -22,6 +22,9 @@ public interface Actor<S> {
    */
   S service();
 
+  /** The same for any service of the deployment. */
+  <T> T service(Class<T> type);
+
   /** The key of the user that acts. */
   String key();
 

@@ -23,6 +23,8 @@ import dev.understudy.workload.scenario.ScenarioException;
 import dev.understudy.workload.scenario.Traffic;
 import java.io.IOException;
 import java.lang.reflect.Method;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -64,8 +66,8 @@ public final class Load {
   private final double allWeight;
   private final long seed;
   private final Map<String, TypedMethod> methods = new HashMap<>();
-  private final Map<Method, TypedMethod> byJavaMethod = new HashMap<>();
-  private Contract callersContract;
+  private final Map<Class<?>, Map<Method, TypedMethod>> byJavaMethod = new HashMap<>();
+  private BoundService callersVersion;
 
   /** By client, then by life, so that the order does not depend on threads. */
   private final Map<Long, LoadDriver> drivers = new ConcurrentSkipListMap<>();
@@ -112,21 +114,25 @@ public final class Load {
             : scenario.origin().calls().stream()
                 .map(call -> RealCalls.encode(call, service.description()))
                 .toList();
-    callersContract = service.contract();
-    callWith(callersContract);
+    callersVersion = service;
+    callWith(service);
   }
 
   /**
    * For a workload that is built on a later version of the service, and so passes that version's
    * records.
    */
-  public void callWith(Contract later) {
-    callersContract = later;
+  public void callWith(BoundService later) {
+    callersVersion = later;
     methods.clear();
     byJavaMethod.clear();
-    for (TypedMethod method : later.methods()) {
-      methods.put(method.signature().name(), method);
-      byJavaMethod.put(method.javaMethod(), method);
+    for (Contract contract : later.contracts()) {
+      Map<Method, TypedMethod> own = new HashMap<>();
+      byJavaMethod.put(contract.type(), own);
+      for (TypedMethod method : contract.methods()) {
+        methods.put(method.signature().name(), method);
+        own.put(method.javaMethod(), method);
+      }
     }
   }
 
@@ -275,21 +281,38 @@ public final class Load {
 
   TypedMethod method(String name) {
     TypedMethod method = methods.get(name);
-    return method != null ? method : callersContract.method(name);
+    return method != null ? method : callersVersion.method(name);
   }
 
-  @Nullable TypedMethod callersMethod(Method method) {
-    return byJavaMethod.get(method);
+  Map<Method, TypedMethod> callersMethods(Class<?> type) {
+    Map<Method, TypedMethod> own = byJavaMethod.get(type);
+    if (own == null) {
+      throw new IllegalArgumentException(
+          "the deployment hosts "
+              + callersVersion.description().names()
+              + ", not "
+              + type.getName());
+    }
+    return own;
   }
 
-  Contract callersContract() {
-    return callersContract;
+  /** The interface that the application names, or else the first service's. */
+  Class<?> applicationsInterface() {
+    for (Type each : workload.getClass().getGenericInterfaces()) {
+      if (each instanceof ParameterizedType generic
+          && generic.getRawType() == Application.class
+          && generic.getActualTypeArguments()[0] instanceof Class<?> named
+          && byJavaMethod.containsKey(named)) {
+        return named;
+      }
+    }
+    return callersVersion.contract().type();
   }
 
   /** Makes a call that the cluster's first version can take. */
   Call encode(TypedMethod typed, @Nullable Object[] arguments) {
     byte[] command = typed.encode(arguments);
-    if (callersContract == service.contract()) {
+    if (callersVersion == service) {
       return new Call(typed.signature(), typed.key(arguments), command, 0);
     }
     Signature first = service.description().method(typed.signature().name());

@@ -15,6 +15,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -62,8 +63,17 @@ final class RunningActor implements Actor<Object> {
 
   @Override
   public Object service() {
-    Class<?> type = load.callersContract().type();
-    return Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, this::invoke);
+    return service(load.applicationsInterface());
+  }
+
+  @Override
+  public <T> T service(Class<T> type) {
+    Map<Method, TypedMethod> methods = load.callersMethods(type);
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (proxy, method, arguments) -> invoke(methods.get(method), proxy, method, arguments)));
   }
 
   @Override
@@ -103,7 +113,9 @@ final class RunningActor implements Actor<Object> {
 
   @Override
   public <E> Cursor awaitEvents(String key, Cursor after, Class<E> type, Consumer<E> consumer) {
-    Function<byte[], E> decoder = EventType.of(load.service.description()).decoderAs(type);
+    EventType all = EventType.of(load.service.description());
+    String service = all.serviceWith(type);
+    Function<byte[], E> decoder = all.decoderAs(service, type);
     coroutine.await(() -> caller.watches().await(key, after, EventQuery.MOST_EVENTS, new Reader()));
     onWaited();
     EventPage arrived = Objects.requireNonNull(page);
@@ -113,7 +125,9 @@ final class RunningActor implements Actor<Object> {
     }
     Cursor last = after;
     for (StoredEvent event : arrived.events()) {
-      consumer.accept(decoder.apply(event.value()));
+      if (EventType.isOf(service, event.value())) {
+        consumer.accept(decoder.apply(event.value()));
+      }
       last = event.cursor();
     }
     return last;
@@ -126,9 +140,9 @@ final class RunningActor implements Actor<Object> {
     onWaited();
   }
 
-  private @Nullable Object invoke(Object proxy, Method method, Object[] arguments)
+  private @Nullable Object invoke(
+      @Nullable TypedMethod typed, Object proxy, Method method, Object[] arguments)
       throws Throwable {
-    TypedMethod typed = load.callersMethod(method);
     if (typed == null) {
       return method.isDefault()
           ? InvocationHandler.invokeDefault(proxy, method, arguments)

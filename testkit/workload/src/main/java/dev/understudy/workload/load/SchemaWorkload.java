@@ -1,5 +1,6 @@
 package dev.understudy.workload.load;
 
+import dev.understudy.service.BoundService;
 import dev.understudy.service.schema.Field;
 import dev.understudy.service.schema.Schema;
 import dev.understudy.service.schema.Shape;
@@ -13,31 +14,31 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Calls every method of any service, with small arguments that often meet each other. */
+/** Calls every method that clients can call, with small arguments that often meet each other. */
 final class SchemaWorkload implements Workload {
   private static final int MOST_ITEMS = 3;
   private static final int SMALL_NUMBERS = 20;
 
   private final Schema schema;
 
-  SchemaWorkload(Schema schema) {
-    this.schema = schema;
+  private final List<Signature> callable;
+
+  SchemaWorkload(BoundService service) {
+    schema = service.description();
+    List<Signature> internal = service.internalMethods().toList();
+    callable = schema.methods().stream().filter(each -> !internal.contains(each)).toList();
   }
 
   @Override
   public Map<String, Double> mix() {
     Map<String, Double> mix = new TreeMap<>();
-    schema.methods().forEach(method -> mix.put(method.name(), 1.0));
+    callable.forEach(method -> mix.put(method.name(), 1.0));
     return mix;
   }
 
   @Override
   public String filler() {
-    return schema.methods().stream()
-        .filter(Signature::write)
-        .findFirst()
-        .orElse(schema.methods().get(0))
-        .name();
+    return callable.stream().filter(Signature::write).findFirst().orElse(callable.get(0)).name();
   }
 
   @Override
@@ -59,7 +60,7 @@ final class SchemaWorkload implements Workload {
 
   @Override
   public List<Call> readBack(Draw draw) {
-    return schema.methods().stream()
+    return callable.stream()
         .filter(method -> !method.write())
         .map(method -> call(method.name(), draw))
         .toList();

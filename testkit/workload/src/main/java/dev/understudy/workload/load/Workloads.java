@@ -2,6 +2,7 @@ package dev.understudy.workload.load;
 
 import dev.understudy.inbox.StoredInbox;
 import dev.understudy.service.BoundService;
+import java.util.List;
 
 /** Finds the workload for a service. */
 public final class Workloads {
@@ -9,9 +10,9 @@ public final class Workloads {
 
   /** The inbox's own workload, or for another service one that calls each method at random. */
   public static Workload of(BoundService service) {
-    return service.implementation() == StoredInbox.class
+    return service.implementations().equals(List.of(StoredInbox.class))
         ? new InboxWorkload()
-        : new SchemaWorkload(service.description());
+        : new SchemaWorkload(service);
   }
 
   /** Makes an instance of a class that implements {@link Workload}, as named by a user. */
