@@ -79,7 +79,9 @@ final class Topic {
   }
 
   void onPushed(WatchMessage.Pushed pushed) {
-    if (isWatched) {
+    if (pushed.isErasure()) {
+      end = null;
+    } else if (isWatched) {
       setEnd(pushed.key(), pushed.latest());
     }
     long now = partition.all.env.nanos();

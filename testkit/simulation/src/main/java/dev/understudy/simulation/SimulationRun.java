@@ -109,6 +109,9 @@ final class SimulationRun implements Injector.Listener {
     if (erases()) {
       processObserver.checkers.expectErasures();
     }
+    if (!latest.description().addedServices().isEmpty()) {
+      processObserver.checkers.expectServices(latest.description());
+    }
     if (recovers()) {
       load.revise(
           request ->

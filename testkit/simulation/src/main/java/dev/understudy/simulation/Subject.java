@@ -8,6 +8,7 @@ import dev.understudy.simulation.inboxes.KeyInbox;
 import dev.understudy.simulation.inboxes.OwnInbox;
 import dev.understudy.simulation.inboxes.PartitionInbox;
 import dev.understudy.simulation.inboxes.SendingInbox;
+import dev.understudy.simulation.inboxes.SharedCluster;
 import dev.understudy.simulation.inboxes.TimedInbox;
 import dev.understudy.workload.load.Application;
 import dev.understudy.workload.load.Workload;
@@ -91,7 +92,12 @@ public final class Subject {
     if (isInbox()) {
       all.putIfAbsent("keep", String.valueOf(scenario.workload().keep()));
     }
-    List<Class<?>> types = isInbox() ? List.of(inboxOf(scenario)) : implementations;
+    List<Class<?>> types =
+        !isInbox()
+            ? implementations
+            : scenario.settings().flag("inbox_services", false)
+                ? SharedCluster.CLASSES
+                : List.of(inboxOf(scenario));
     return bound.computeIfAbsent(new Choice(types, all), chosen -> Services.bind(types, all));
   }
 

@@ -7,6 +7,7 @@ import dev.understudy.api.Rows;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Records;
+import dev.understudy.service.encoding.TaggedValue;
 import dev.understudy.service.events.StoredEvent;
 import dev.understudy.service.rows.SystemGroups;
 import dev.understudy.service.rows.SystemRows;
@@ -109,6 +110,17 @@ public final class GroupRows {
                     row.with(row.settings(), new GroupPosition(row.position().through(), others)));
               }
             });
+  }
+
+  /** Removes only a key's set-aside events, and only those of these services. */
+  public static void eraseSetAside(SystemRows store, String key, List<String> services) {
+    for (String group : all(store).keySet()) {
+      GroupRows own = new GroupRows(store, group);
+      own.notesOf(key, Cursor.OLDEST).stream()
+          .filter(
+              note -> services.contains(TaggedValue.decode(own.eventOf(note).value()).service()))
+          .forEach(note -> own.remove(key, note.cursor));
+    }
   }
 
   public @Nullable GroupRow get() {

@@ -133,7 +133,9 @@ public final class KeyRows {
       }
       empty(group);
     }
-    if (!sharesEvents) {
+    if (sharesEvents) {
+      GroupRows.eraseSetAside(store, key, services);
+    } else {
       GroupRows.erase(store, key);
     }
     return true;

@@ -2,6 +2,7 @@ package dev.understudy.service.events;
 
 import dev.understudy.api.Cursor;
 import dev.understudy.api.Rows;
+import dev.understudy.api.Text;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Records;
 import dev.understudy.service.encoding.TaggedValue;
@@ -105,7 +106,7 @@ public final class EventRows {
         nameOf(START),
         END,
         (name, row) -> {
-          TaggedValue event = TaggedValue.decode(Arrays.copyOfRange(row, NAME_BYTES, row.length));
+          TaggedValue event = TaggedValue.decode(valueIn(row));
           if (services.contains(event.service()) && !event.isErased()) {
             blanks.put(
                 name, rowOf(cursorIn(row), new TaggedValue(event.service(), new byte[0]).encode()));
@@ -113,6 +114,15 @@ public final class EventRows {
           return true;
         });
     blanks.forEach(ofKey::put);
+  }
+
+  /** Whether {@link #blank} has written that row of an event. */
+  public static boolean isBlank(Text row) {
+    return TaggedValue.decode(valueIn(row.toBytes())).isErased();
+  }
+
+  private static byte[] valueIn(byte[] row) {
+    return Arrays.copyOfRange(row, NAME_BYTES, row.length);
   }
 
   /** False for an event that the feed still lists, and whose key has been erased. */
@@ -140,7 +150,6 @@ public final class EventRows {
 
   /** The event in a row of a key's group. */
   public static Linked eventIn(String key, byte[] name, byte[] row) {
-    byte[] value = Arrays.copyOfRange(row, NAME_BYTES, row.length);
-    return new Linked(cursorIn(row), new StoredEvent(key, cursorIn(name), value));
+    return new Linked(cursorIn(row), new StoredEvent(key, cursorIn(name), valueIn(row)));
   }
 }

@@ -46,7 +46,7 @@ public sealed interface WatchMessage {
   record Pushed(
       int partition, @Nullable String key, Cursor previous, Cursor latest, List<StoredEvent> events)
       implements WatchMessage, AboutPartition {
-    /** Says that a key is back at its start. */
+    /** Says that a key's events have been erased, or those of one of its services. */
     public static Pushed erasure(int partition, String key) {
       return new Pushed(partition, key, Cursor.OLDEST, EventRows.START, List.of());
     }

@@ -187,7 +187,11 @@ final class PartitionGroups implements SystemWork {
       groups.forEach(progress -> progress.onRemoved(owner.key(), event));
     } else if (EventRows.isEvent(name)) {
       StoredEvent event = EventRows.eventIn(owner.key(), name, row.toBytes()).event();
-      latest = event.cursor();
+      if (EventRows.isBlank(row)) {
+        all.parts.env().reached("a service erases its events from among others");
+        groups.forEach(progress -> progress.onRemoved(owner.key(), null));
+      }
+      latest = event.cursor().isAfter(latest) ? event.cursor() : latest;
       groups.forEach(progress -> progress.onCommitted(event));
     }
   }

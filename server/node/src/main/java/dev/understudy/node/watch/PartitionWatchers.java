@@ -16,6 +16,7 @@ import dev.understudy.state.machine.Transition;
 import dev.understudy.state.rows.Changes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -163,17 +164,20 @@ final class PartitionWatchers implements SystemWork {
     }
     Map<String, Run> runs = new LinkedHashMap<>();
     List<StoredEvent> feed = new ArrayList<>(1);
+    Set<String> erased = new HashSet<>(0);
     Changes.RowWatcher collect =
         (group, name, row) -> {
-          // An event that is added, or a head that an erasure deletes.
+          // An event that is added or blanked, or a head that an erasure deletes.
           SystemGroups.OfKey owner =
               (row != null) == EventRows.isEvent(name) ? SystemGroups.parse(group) : null;
           if (owner == null || owner.space() != SystemGroups.Space.EVENTS) {
             return;
-          } else if (row == null) {
+          } else if (row == null || EventRows.isBlank(row)) {
             runs.remove(owner.key());
             feedEnd = null;
-            send(WatchMessage.Pushed.erasure(partition, owner.key()), owner.key().length());
+            if (erased.add(owner.key())) {
+              send(WatchMessage.Pushed.erasure(partition, owner.key()), owner.key().length());
+            }
             return;
           }
           boolean isKeyWatched = firsts.containsKey(WatchMessage.topicOf(owner.key()));

@@ -197,6 +197,7 @@ final class ScenarioKeys {
           Map.entry("inbox_messages", FLAG),
           Map.entry("inbox_timers", FLAG),
           Map.entry("inbox_events", FLAG),
+          Map.entry("inbox_services", FLAG),
           Map.entry("consumers", FLAG),
           Map.entry("erasures", FLAG),
           Map.entry(

@@ -16,6 +16,7 @@ import dev.understudy.protocol.Regrouping;
 import dev.understudy.protocol.Write;
 import dev.understudy.service.call.DroppedResults;
 import dev.understudy.service.events.StoredEvent;
+import dev.understudy.service.schema.Schema;
 import dev.understudy.workload.check.Hints;
 import dev.understudy.workload.history.Request;
 import java.util.ArrayList;
@@ -74,6 +75,7 @@ public final class Checkers {
   private @Nullable EventsInOrder events;
   private @Nullable MessagesOnce messages;
   private @Nullable ErasedForGood erasures;
+  private @Nullable ServicesApart services;
   private IntConsumer onNoSpace = partition -> {};
   private final LongSupplier clock;
   private final Verdicts verdicts;
@@ -176,6 +178,11 @@ public final class Checkers {
   public MessagesOnce expectMessages(long fullBytes, Function<byte[], String> describeCall) {
     messages = new MessagesOnce(configurations.partitions(), fullBytes, describeCall, verdicts);
     return messages;
+  }
+
+  /** The same if several services are hosted. */
+  public void expectServices(Schema hosted) {
+    services = new ServicesApart(hosted, verdicts);
   }
 
   /** The same if an operator may erase keys. */
@@ -466,6 +473,9 @@ public final class Checkers {
     }
     if (erasures != null) {
       erasures.onFirstApplied(partition, entry);
+    }
+    if (services != null) {
+      services.onFirstApplied(partition, entry);
     }
     for (Execution each : applied.executed) {
       once.onExecuted(partition, entry, idDigestOf(each.write), each.resultDigest);

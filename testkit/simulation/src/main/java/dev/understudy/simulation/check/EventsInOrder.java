@@ -2,6 +2,7 @@ package dev.understudy.simulation.check;
 
 import dev.understudy.api.Cursor;
 import dev.understudy.protocol.Entry;
+import dev.understudy.service.encoding.TaggedValue;
 import dev.understudy.service.events.EventPage;
 import dev.understudy.service.events.EventRows;
 import dev.understudy.service.events.StoredEvent;
@@ -47,6 +48,9 @@ public final class EventsInOrder {
     /** The same for the erasure of its key. */
     long erasedIndex = Long.MAX_VALUE;
 
+    /** Whether its service has erased it from among the events of others, in any history. */
+    boolean wasBlanked;
+
     Committed(StoredEvent event, long index, Cursor previousOfKey, Cursor previous) {
       this.event = event;
       this.index = index;
@@ -82,6 +86,11 @@ public final class EventsInOrder {
     boolean isErasedNow(Cursor cursor) {
       Committed known = byCursor.get(cursor);
       return known != null && known.erasedIndex != Long.MAX_VALUE;
+    }
+
+    boolean isBlanked(StoredEvent event) {
+      Committed known = byCursor.get(event.cursor());
+      return known != null && known.wasBlanked && TaggedValue.decode(event.value()).isErased();
     }
 
     boolean mayBeGivenUp(@Nullable Cursor cursor) {
@@ -123,7 +132,11 @@ public final class EventsInOrder {
 
   /** To be called before anything is applied, if a consumer group will read them. */
   public GroupDeliveries expectGroup() {
-    group = new GroupDeliveries(partitions.size(), verdicts);
+    group =
+        new GroupDeliveries(
+            partitions.size(),
+            (partition, event) -> partitions.get(partition).isBlanked(event),
+            verdicts);
     return group;
   }
 
@@ -221,7 +234,14 @@ public final class EventsInOrder {
             } else if (row == null) {
               removed.accept(EventRows.cursorIn(name));
             } else if (EventRows.isEvent(name)) {
-              emitted.accept(EventRows.eventIn(key, name, row.toBytes()).event());
+              Committed known = followed.byCursor.get(EventRows.cursorIn(name));
+              if (known != null
+                  && EventRows.isBlank(row)
+                  && !followed.givenUp.contains(known.event.cursor())) {
+                known.wasBlanked = true;
+              } else {
+                emitted.accept(EventRows.eventIn(key, name, row.toBytes()).event());
+              }
             }
           }
         });
@@ -292,7 +312,7 @@ public final class EventsInOrder {
             : "got " + event.cursor() + ", which is not committed";
       } else if (!known.event.key().equals(event.key())
           || (key != null && !key.equals(event.key()))
-          || !Arrays.equals(known.event.value(), event.value())) {
+          || !(Arrays.equals(known.event.value(), event.value()) || followed.isBlanked(event))) {
         return "got something else than was emitted at " + event.cursor();
       }
       Cursor previous = key == null ? followed.passErased(known.previous, at) : known.previousOfKey;

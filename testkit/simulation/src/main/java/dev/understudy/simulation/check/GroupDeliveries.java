@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ public final class GroupDeliveries {
   public static final String RULE = "consumers";
 
   private final List<Followed> partitions;
+  private final BiPredicate<Integer, StoredEvent> isBlanked;
   private final Verdicts verdicts;
 
   private static final class Emitted {
@@ -76,7 +78,8 @@ public final class GroupDeliveries {
     }
   }
 
-  GroupDeliveries(int partitions, Verdicts verdicts) {
+  GroupDeliveries(int partitions, BiPredicate<Integer, StoredEvent> isBlanked, Verdicts verdicts) {
+    this.isBlanked = isBlanked;
     this.partitions = Stream.generate(Followed::new).limit(partitions).toList();
     this.verdicts = verdicts;
   }
@@ -168,7 +171,8 @@ public final class GroupDeliveries {
       // A deposed primary may commit what a recovery has given up.
       objection = followed.wasRecovered ? null : "is not committed";
     } else if (!known.event.key().equals(event.key())
-        || !Arrays.equals(known.event.value(), event.value())) {
+        || !(Arrays.equals(known.event.value(), event.value())
+            || isBlanked.test(partition, event))) {
       objection = "is not what was emitted";
     } else if (id.partition(partitions.size()) != partition
         || !followed.byId.computeIfAbsent(id, absent -> event.cursor()).equals(event.cursor())) {

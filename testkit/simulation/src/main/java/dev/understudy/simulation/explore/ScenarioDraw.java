@@ -130,6 +130,9 @@ final class ScenarioDraw {
       }
       if (draw.hasSmallInboxes() && new Dice(SeededRandom.mix(seed, 180)).oneIn(disaster ? 2 : 6)) {
         draw.scenario = withAllFeatures(draw.scenario);
+        if (seed > LAST_GUARDED_SEED && new Dice(SeededRandom.mix(seed, 690)).oneIn(2)) {
+          draw.set("settings.inbox_services", true);
+        }
       }
       if (seed > LAST_SEED_WITHOUT_CONSUMERS
           && draw.scenario.settings().flag("inbox_events", false)

@@ -74,7 +74,10 @@ public abstract class EmittingInbox<T extends Inbox> extends ForwardingInbox<T> 
     }
     EventType type = EventType.of(schema);
     List<String> found =
-        emitted.stream().map(each -> each.key() + " " + type.plain(each.value())).toList();
+        emitted.stream()
+            .filter(each -> EventType.isOf("", each.value()))
+            .map(each -> each.key() + " " + type.plain(each.value()))
+            .toList();
     return found.equals(due) ? null : "has the events %.200s, and not %.200s".formatted(found, due);
   }
 
