@@ -570,13 +570,6 @@ public final class Node {
     }
 
     @Override
-    public void expectDurable(int[] partitions) {
-      if (replicas != null) {
-        replicas.readAhead.expectDurable(partitions);
-      }
-    }
-
-    @Override
     public void onDurable(int partition) {
       if (replicas != null) {
         replicas.onDurable(partition);

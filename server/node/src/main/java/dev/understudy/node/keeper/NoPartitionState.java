@@ -32,9 +32,6 @@ enum NoPartitionState implements ReplicatedState {
   }
 
   @Override
-  public void listParts(List<Object> found) {}
-
-  @Override
   public boolean isBusy() {
     return false;
   }

@@ -60,9 +60,6 @@ public final class Links {
     /** This node has begun to complain of the peer. */
     void onSuspected(int peer);
 
-    /** A hint that these messages come next. */
-    default void expect(List<PeerMessage> messages) {}
-
     void onMessage(Link link, PeerMessage.ToReplica message);
   }
 
@@ -258,13 +255,6 @@ public final class Links {
               channel.close();
             }
           });
-    }
-
-    @Override
-    public void expect(List<PeerMessage> messages) {
-      if (link != null) {
-        link.expect(messages);
-      }
     }
 
     @Override

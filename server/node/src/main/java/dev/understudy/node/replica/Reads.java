@@ -11,8 +11,6 @@ import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.service.call.DroppedResults;
 import dev.understudy.state.PartitionState;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,10 +35,6 @@ final class Reads {
     primary = led.primary;
     waiting = led.node.takenReads.new Queue();
     running = led.node.takenReads.new Queue();
-  }
-
-  void listParts(List<Object> found) {
-    Collections.addAll(found, this, waiting, running);
   }
 
   boolean isEmpty() {

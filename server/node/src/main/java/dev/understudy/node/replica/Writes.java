@@ -25,7 +25,6 @@ import dev.understudy.state.machine.Upgrade;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -118,11 +117,6 @@ public final class Writes {
     open = led.node.takenWrites.new Queue();
     works = led.node.startWorks(led);
     idWindowMillis = led.node.parts.state().idWindowMillis();
-  }
-
-  void listParts(List<Object> found) {
-    Collections.addAll(found, open, unnumbered, works);
-    Collections.addAll(found, works);
   }
 
   /** It finds what the term has left so far as it would that of earlier terms. */
@@ -443,15 +437,6 @@ public final class Writes {
       timedIndex = 0;
       led.node.gauge().runs.add(led.node.parts.clock().turnNanos() - timedNanos);
     }
-  }
-
-  /** Reads what the next answer needs into the processor's cache. The caller must keep the sum. */
-  long warmOldest() {
-    if (open.isEmpty()) {
-      return 0;
-    }
-    Taken oldest = open.oldest();
-    return oldest.caller.deadlineNanos() + (oldest.result == null ? 0 : oldest.result.length);
   }
 
   /** When the oldest numbered write was taken, or 0 if there is none. */

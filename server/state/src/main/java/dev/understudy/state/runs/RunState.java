@@ -21,7 +21,6 @@ import dev.understudy.state.runs.repair.BadRead;
 import dev.understudy.state.runs.repair.Holes;
 import dev.understudy.state.runs.repair.ReadRetryPause;
 import dev.understudy.state.runs.repair.RunHealth;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -219,12 +218,6 @@ public final class RunState implements LiveState {
   @Override
   public long appliedIndex() {
     return appliedIndex;
-  }
-
-  @Override
-  public void listParts(List<Object> found) {
-    found.add(this);
-    calls.listLoopParts(found);
   }
 
   @Override

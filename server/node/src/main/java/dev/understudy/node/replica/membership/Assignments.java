@@ -5,7 +5,6 @@ import dev.understudy.node.link.PeerMessage.Configure;
 import dev.understudy.node.replica.divergence.GivenUpGate;
 import dev.understudy.node.replica.protocol.Replica;
 import dev.understudy.node.replica.protocol.ReplicaHost;
-import dev.understudy.node.replica.protocol.ReplicaTable;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Era;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.IntConsumer;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which configurations count, and creates, moves on and deletes replicas by them. */
@@ -33,7 +33,7 @@ public final class Assignments {
   private final Member self;
   private final long registeredVersion;
   private final IntConsumer onRouteChanged;
-  public final ReplicaTable byPartition = new ReplicaTable();
+  private final Int2ObjectHashMap<Replica> byPartition = new Int2ObjectHashMap<>();
 
   /** The last word on partitions that have left, which keeps a stale primary from reviving them. */
   private final Map<Integer, Config> departed = new HashMap<>();

@@ -21,7 +21,6 @@ import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Proposal.Kind;
 import dev.understudy.protocol.Standing;
 import dev.understudy.state.Stop;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -127,11 +126,6 @@ public final class Primary implements ReplicaRole {
     }
     replica.announce(Activity.FENCING);
     commitWait.onReconfigured();
-  }
-
-  void listParts(List<Object> found) {
-    Collections.addAll(found, commitWait, stoppedPrimaryHandover, grace, readRight, proposer, work);
-    partitions.listParts(found);
   }
 
   /** Whether the log is complete and new writes are logged. */
