@@ -40,6 +40,14 @@ public interface Connection {
     return 0;
   }
 
+  /**
+   * How many of the segments that this end sent were lost, or 0 if the transport cannot tell.
+   * Asking may cost a system call.
+   */
+  default long lostSegments() {
+    return 0;
+  }
+
   /** Stops or resumes delivery to the receiver, which makes the sender's backlog grow. */
   void setReading(boolean reading);
 

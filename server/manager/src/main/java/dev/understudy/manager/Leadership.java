@@ -291,6 +291,8 @@ final class Leadership implements NodeLinks.Listener {
       pusher.introduce(link);
     } else if (message instanceof ReportMessage.HandOver request) {
       planner.onHandOver(view, request);
+    } else if (message instanceof ReportMessage.Depose request) {
+      planner.onDepose(view, request);
     } else if (message instanceof ReportMessage.Complaints complaints) {
       onComplaints(view, complaints.suspicions(), agenda.now());
     } else if (message instanceof ReportMessage.Confirm confirm

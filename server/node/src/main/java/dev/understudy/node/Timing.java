@@ -23,7 +23,7 @@ public record Timing(
   public static final long MAX_GRACE_NANOS = 2_000_000_000L;
 
   public static final Timing DEFAULTS =
-      new Timing(50_000_000L, 200_000_000L, 240_000_000L, 700_000_000L, 1_500_000_000L);
+      new Timing(50_000_000L, 120_000_000L, 144_000_000L, 700_000_000L, 1_500_000_000L);
 
   public Timing {
     require(heartbeatNanos >= 2_000_000, "the heartbeat must be at least 2 ms");

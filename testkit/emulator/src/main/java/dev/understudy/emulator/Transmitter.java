@@ -44,6 +44,7 @@ abstract class Transmitter {
 
   private boolean acknowledgementLost;
   private int failures;
+  private long lostSegments;
   private boolean lostInPassing;
 
   Transmitter(Machine machine, Machine remote) {
@@ -69,6 +70,10 @@ abstract class Transmitter {
   public final long unacknowledgedNanos() {
     boolean owed = failures > 0 || (acknowledgementLost && !isAudible());
     return owed ? machine.shard.now - answeredAt : 0;
+  }
+
+  public final long lostSegments() {
+    return lostSegments;
   }
 
   final void onArrival() {
@@ -197,6 +202,7 @@ abstract class Transmitter {
       creditOwed = 0;
       return;
     }
+    lostSegments++;
     long first = peer == null ? REDIAL_NANOS : RETRANSMIT_NANOS + 2 * pathNanos();
     long nanos = Math.min(first << failures++, LONGEST_BACKOFF_NANOS);
     flowsSinceNanos = Math.max(flowsSinceNanos, machine.shard.now + nanos);

@@ -17,10 +17,10 @@ import org.junit.jupiter.api.Test;
 class LaggingBackupTest {
   private final Story story =
       new Story(1, "settings.store", "disk", "fleet.partitions", 12, "settings.streams", 3);
+  private final TimedWrites writes = new TimedWrites(story);
   private int primary;
   private int first;
   private int second;
-  private long written;
 
   @BeforeEach
   void begin() {
@@ -35,19 +35,8 @@ class LaggingBackupTest {
     story.close();
   }
 
-  /** In milliseconds. Each append's number shows that all earlier ones are there once. */
   private long longestOfWritesFor(Duration time) {
-    long longestNanos = 0;
-    for (long end = now() + time.toNanos(); now() < end; story.run(ofMillis(5))) {
-      long began = now();
-      assertEquals(++written, story.client.append("x"));
-      longestNanos = Math.max(longestNanos, now() - began);
-    }
-    return Duration.ofNanos(longestNanos).toMillis();
-  }
-
-  private long now() {
-    return story.node(0).trueNanos();
+    return writes.longestFor(time);
   }
 
   private void pauseFor(int node, Duration time) {

@@ -267,6 +267,12 @@ public sealed interface ReportMessage {
   record HandOver(int successor, List<Integer> partitions, long waitMillis)
       implements ReportMessage {}
 
+  /**
+   * The sender and a second holder of these streams find their primary late, and each other prompt.
+   * It is repeated while that lasts, and needs level 3.
+   */
+  record Depose(int primary, int second, List<Integer> streams) implements ReportMessage {}
+
   /** The node holds a configuration that the managers have forgotten. */
   record Newer(Config held) implements ReportMessage {}
 
@@ -449,6 +455,7 @@ public sealed interface ReportMessage {
           .with(47, Rival.class)
           .with(48, Replaced.class)
           .with(86, HandOver.class)
+          .with(87, Depose.class)
           .with(90, AskStock.class)
           .with(91, Stock.class)
           .with(100, AskLoads.class)

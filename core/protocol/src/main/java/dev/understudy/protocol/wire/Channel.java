@@ -168,6 +168,11 @@ public final class Channel<M> {
     return connection == null ? 0 : connection.backlogBytes();
   }
 
+  /** See {@link Connection#lostSegments}. */
+  public long lostSegments() {
+    return connection == null ? 0 : connection.lostSegments();
+  }
+
   /** See {@link Connection#unacknowledgedNanos}. */
   public long unacknowledgedNanos() {
     return connection == null ? 0 : connection.unacknowledgedNanos();

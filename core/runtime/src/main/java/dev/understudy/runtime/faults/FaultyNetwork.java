@@ -173,6 +173,11 @@ final class FaultyNetwork implements Network {
     }
 
     @Override
+    public long lostSegments() {
+      return inner().lostSegments();
+    }
+
+    @Override
     public long unacknowledgedNanos() {
       return severedNanos != 0 && out.heldBytes() > 0
           ? env.nanos() - severedNanos

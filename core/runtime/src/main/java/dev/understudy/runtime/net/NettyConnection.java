@@ -185,6 +185,13 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   }
 
   @Override
+  public long lostSegments() {
+    return ready && channel instanceof EpollSocketChannel socket && socket.isActive()
+        ? LostSegments.of(socket)
+        : 0;
+  }
+
+  @Override
   public void setSevered(boolean severed) {
     hopLimits = severed ? HopLimits.SEVERED : HopLimits.JOINED;
     if (ready && channel != null && channel.isOpen()) {

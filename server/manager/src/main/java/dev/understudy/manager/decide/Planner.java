@@ -236,6 +236,11 @@ public final class Planner {
     submit(round -> reviews.askedHandovers.start(asking, request, round));
   }
 
+  public void onDepose(NodeView view, ReportMessage.Depose request) {
+    Member asking = view.life();
+    submit(round -> reviews.depositions.carryOut(asking, request, round));
+  }
+
   /** Takes the damage that a node found, and calls back once that is committed. */
   public void onDamage(NodeView view, List<Integer> damaged, Runnable then) {
     if (damaged.isEmpty()) {

@@ -18,6 +18,7 @@ final class Reviews {
 
   final CopySlots slots;
   final AskedHandovers askedHandovers;
+  final Depositions depositions;
 
   private final PartitionFacts facts;
   private final ClusterState state;
@@ -55,6 +56,7 @@ final class Reviews {
     dismissals = new Dismissals(facts);
     handovers = new Handovers(facts);
     askedHandovers = new AskedHandovers(facts, holds, handovers, regroupings, policy);
+    depositions = new Depositions(facts, holds);
     slots = new CopySlots(fleet, agenda, policy);
     repairs = new Repairs(facts, slots, policy);
     balancer = new Balancer(facts, repairs, regroupings);

@@ -31,7 +31,7 @@ public final class Calls {
   final Replicas replicas;
 
   final Locator locator;
-  final Warnings warnings = new Warnings();
+  final Warnings warnings;
   final Shares shares = new Shares();
   final HotKeys hotKeys;
   final FloodGate floodGate;
@@ -65,6 +65,7 @@ public final class Calls {
     floodGate = new FloodGate(parts.env(), parts.clock());
 
     locator = new Locator(parts.clock(), replicas);
+    warnings = new Warnings(locator);
     replicas.whenSuspecting(warnings::onSuspected);
     relay = new Relay(parts, replicas::onNotGreetedBy);
     parts
@@ -92,8 +93,17 @@ public final class Calls {
     gate = newGate;
   }
 
-  public void onRouteChanged(int partition) {
-    locator.onRouteChanged(partition);
+  public void onRouteChanged(int number) {
+    locator.onRouteChanged(number);
+    Config config = replicas.host.configOf(number);
+    if (config != null
+        && config.stream() != null
+        && config.term() == config.version()
+        && config.primary().equals(replicas.host.self)
+        && !config.released()
+        && replicas.host.links.latePeers.areAny()) {
+      warnings.onTakenOver(config);
+    }
   }
 
   public void onTick() {

@@ -95,7 +95,7 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
       send(new CallMessage.Bearings(parts.switchboard().level(), parts.managers().addresses()));
     } else if (message instanceof CallMessage.AskForSuspects) {
       takesNews = true;
-      calls.warnings.add(from);
+      calls.warnings.add(asker);
     } else {
       close();
     }
@@ -124,7 +124,7 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
     while (openCalls > 0) {
       onCallEnded(false);
     }
-    calls.warnings.remove(channel());
+    calls.warnings.remove(asker);
   }
 
   /** Those of a closed connection have been counted as ended, since some never will. */

@@ -38,7 +38,7 @@ final class Locator {
 
   /** One client, and what it has been told. */
   static final class Asker {
-    private final Consumer<CallMessage> sender;
+    final Consumer<CallMessage> sender;
     private final Long2LongHashMap toldVersionByStream = new Long2LongHashMap(0);
     private int toldPartition;
     private long toldVersion;

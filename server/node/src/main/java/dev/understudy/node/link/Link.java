@@ -19,6 +19,8 @@ public final class Link implements Channel.Handler<PeerMessage> {
 
   final GoBetween.Peer asPeer = new GoBetween.Peer();
   final EndedPeers.Peer fate = new EndedPeers.Peer();
+  final LatePeers.Peer timeliness = new LatePeers.Peer();
+  final PacketLoss loss = new PacketLoss();
   final PeerNews news = new PeerNews();
   final PeerWatch watch;
   final Dialler dialler;
@@ -77,6 +79,21 @@ public final class Link implements Channel.Handler<PeerMessage> {
   /** Whether there is nothing to complain of. */
   public boolean isWell() {
     return up && watch.complaint(links.clock.awakeNanos()) == null;
+  }
+
+  /** Whether the peer has not answered for unusually long, or its acks are late by habit. */
+  public boolean isLate() {
+    return timeliness.isLate();
+  }
+
+  /** Whether the connection keeps losing packets, for which either end may be to blame. */
+  public boolean isLossy() {
+    return loss.goesOn();
+  }
+
+  /** Whether the peer says that that node is late. */
+  public boolean findsLate(int node) {
+    return up && timeliness.findsLate(node);
   }
 
   public boolean isSaturated() {
@@ -247,6 +264,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
     openedNanos = env.nanos();
     up = true;
     news.onOpen();
+    timeliness.onOpen(links.timing);
     heartbeats.onUp();
     links.endedPeers.onUp(this);
     links.goBetween.onUp(this);
@@ -262,6 +280,8 @@ public final class Link implements Channel.Handler<PeerMessage> {
       news.load = load;
     } else if (message instanceof PeerMessage.Invitation invitation) {
       news.wantedPrimaries = invitation.primaries();
+    } else if (message instanceof PeerMessage.Late word) {
+      links.latePeers.onHeard(this, word);
     } else if (message instanceof PeerMessage.Seal seal) {
       fate.onSeal(remote, seal.value());
     } else if (message instanceof PeerMessage.OfManagers errand) {

@@ -42,6 +42,7 @@ public final class Links {
   long mostCongestedAt;
 
   public final StrainGauge gauge;
+  public final LatePeers latePeers = new LatePeers(this);
 
   private final IdPressure ids;
   private final Map<Integer, Link> byPeer = new LinkedHashMap<>();
@@ -59,6 +60,9 @@ public final class Links {
 
     /** This node has begun to complain of the peer. */
     void onSuspected(int peer);
+
+    /** This node or a peer has changed its mind about who is late. */
+    default void onLatePeers() {}
 
     void onMessage(Link link, PeerMessage.ToReplica message);
   }
@@ -192,6 +196,7 @@ public final class Links {
       }
     }
     silenceTimeout.onTick(awake);
+    latePeers.onTick();
     clocks.onTick();
     if (areMostCongested()) {
       mostCongestedAt = awake;

@@ -114,6 +114,9 @@ public sealed interface PeerMessage {
   /** Asks once for up to so many of the receiver's primaries. It needs the third feature level. */
   record Invitation(int primaries) implements PeerMessage {}
 
+  /** All peers that the sender finds late, whenever that changes. It needs the third level. */
+  record Late(List<Integer> peers) implements PeerMessage {}
+
   /** Between a node that reaches no leader and a peer that does. See {@link GoBetween}. */
   sealed interface OfManagers extends PeerMessage {}
 
@@ -275,6 +278,7 @@ public sealed interface PeerMessage {
           .with(85, Filler.class)
           .with(86, Load.class)
           .with(87, Invitation.class)
+          .with(94, Late.class)
           .with(90, Lacks.class, RoleCodecs::encodeLacks, RoleCodecs::decodeLacks)
           .with(91, Missed.class, EntryCodecs::encodeMissed, EntryCodecs::decodeMissed);
 

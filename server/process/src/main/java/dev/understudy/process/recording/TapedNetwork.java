@@ -135,6 +135,11 @@ final class TapedNetwork implements Network {
     }
 
     @Override
+    public long lostSegments() {
+      return tape.number(RecordKind.ASK_CONNECTION, () -> real().lostSegments());
+    }
+
+    @Override
     public long unacknowledgedNanos() {
       return tape.number(RecordKind.ASK_CONNECTION, () -> real().unacknowledgedNanos());
     }

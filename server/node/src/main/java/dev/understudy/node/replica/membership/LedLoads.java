@@ -102,11 +102,7 @@ public final class LedLoads {
       }
       ending.add(primary);
     }
-    for (Primary primary : ending) {
-      primary.release(node.self);
-      primary.watch();
-      primary.advance();
-    }
+    ending.forEach(Primary::end);
   }
 
   /** Only a term that has committed knows where its log may end. */

@@ -13,13 +13,14 @@ import dev.understudy.state.Regrouper;
 import dev.understudy.state.machine.Position;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,7 @@ public final class Ownership {
   private final PartitionOwners owners = new PartitionOwners();
 
   /** The last word on each stream that some partition goes by, though the stream may have ended. */
-  private final Map<Integer, Config> streams = new HashMap<>();
+  private final Map<Integer, Config> streams = new TreeMap<>();
 
   /** Those of them that have all their partitions. */
   private final Set<Integer> whole = new HashSet<>();
@@ -68,6 +69,11 @@ public final class Ownership {
   /** For a stream of which no replica has been told yet, or that has just ended. */
   public @Nullable Config lastWordOn(int stream) {
     return streams.get(stream);
+  }
+
+  /** Those streams. */
+  public Collection<Integer> streams() {
+    return streams.keySet();
   }
 
   private boolean isOwner(Config config) {

@@ -118,14 +118,19 @@ public final class Proposer {
 
   /** Asks for the end of the term, whatever else has been asked. */
   public void insist(Kind kind, List<Member> subjects) {
-    // A release to nobody else is for a regrouping, which may end the log at the commit point.
-    boolean isEnd = kind == Kind.RELEASE && subjects.equals(List.of(self));
-    Kind asked = isEnd ? Kind.END : kind;
-    if (outstanding == null || outstanding.kind() != asked) {
-      EntryId end = new EntryId(primary.term, replica.commitIndex());
-      Proposal.Basis basis = isEnd ? new Proposal.Basis(end, List.of(), Openings.NONE) : null;
+    insist(kind, subjects, null);
+  }
+
+  /** Asks that the log end at the commit point. If the managers will not, this node leads again. */
+  public void insistOnTheEnd() {
+    EntryId end = new EntryId(primary.term, replica.commitIndex());
+    insist(Kind.END, List.of(self), new Proposal.Basis(end, List.of(), Openings.NONE));
+  }
+
+  private void insist(Kind kind, List<Member> subjects, Proposal.@Nullable Basis basis) {
+    if (outstanding == null || outstanding.kind() != kind) {
       outstanding =
-          new Proposal(replica.partition, replica.config().version(), asked, subjects, basis);
+          new Proposal(replica.partition, replica.config().version(), kind, subjects, basis);
       replica.node.parts.managers().propose(outstanding);
     }
   }
@@ -142,10 +147,7 @@ public final class Proposer {
 
   /** Proposes the members without a backup that lags, if there is one. */
   public void considerLag() {
-    if (outstanding == null
-        && !replica.isDamageUnheard()
-        && primary.isServing()
-        && primary.lagging.areAny()) {
+    if (outstanding == null && !replica.isDamageUnheard() && primary.lagging.areAny()) {
       proposeMembers();
     }
   }
@@ -200,9 +202,7 @@ public final class Proposer {
     if (!mayAdd && !replica.isMember()) {
       return null;
     }
-    if (primary.isServing()) {
-      primary.lagging.leaveOut(chosen);
-    }
+    primary.lagging.leaveOut(chosen);
     return config.solo() == Config.Solo.PLANNED ? chosen : withEnoughCopies(chosen, mayAdd);
   }
 

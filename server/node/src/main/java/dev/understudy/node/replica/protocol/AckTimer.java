@@ -4,11 +4,11 @@ import dev.understudy.node.link.Lateness;
 import dev.understudy.node.link.NodeClock;
 
 /**
- * Times one entry at a time on its way to a follower. Its ack is late once it has taken twice as
- * long as another follower's, and a margin. So a load that slows all alike makes none late.
+ * Times one entry at a time on its way to a follower. Its ack is late once it has taken longer than
+ * another follower's do now and then, and twice as long as that one's did this time. So a load that
+ * slows all alike makes none late.
  */
 final class AckTimer {
-  private static final long MARGIN_NANOS = 10_000_000;
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Lateness lateness;
@@ -23,6 +23,9 @@ final class AckTimer {
   private long lastSentNanos;
   private long tookNanos;
   private boolean wasLate;
+
+  /** What the acks of another follower usually take, or 0 if none has come. */
+  private long othersNanos;
 
   AckTimer(Lateness lateness, NodeClock clock) {
     this.lateness = lateness;
@@ -43,9 +46,11 @@ final class AckTimer {
   }
 
   void onOtherAck(long ackedIndex, AckTimer other) {
+    othersNanos = other.lateness.usualNanos();
     if (index != 0 && ackedIndex >= index) {
-      long ownNanos = lateness.quickestNanos() == NEVER ? 0 : lateness.quickestNanos();
-      dueNanos = Math.min(dueNanos, clock.turnNanos() + other.tookNanos + ownNanos + MARGIN_NANOS);
+      long soonestNanos =
+          Math.max(sentNanos + other.lateness.tailNanos(), clock.turnNanos() + other.tookNanos);
+      dueNanos = Math.min(dueNanos, soonestNanos + lateness.quickestNanos());
     }
   }
 
@@ -57,7 +62,7 @@ final class AckTimer {
     long now = clock.turnNanos();
     long lateNanos = lateNanos();
     tookNanos = now - sentNanos;
-    lateness.onAck(tookNanos);
+    lateness.onAck(tookNanos, othersNanos, now);
     if (lateNanos > 0) {
       lateness.onLateAck(now - lateNanos, now);
     }
@@ -82,8 +87,10 @@ final class AckTimer {
         : Math.max(0, clock.turnNanos() - Math.max(dueNanos, clock.runsSinceNanos()));
   }
 
-  /** Whether its latest ack was on time, or left nothing to wait for. */
+  /** Whether its latest ack was on time, and the next is not overdue by anyone's measure. */
   boolean isPrompt() {
-    return !wasLate && lateNanos() == 0;
+    return !wasLate
+        && lateNanos() == 0
+        && (index == 0 || clock.turnNanos() - sentNanos < lateness.tailNanos());
   }
 }

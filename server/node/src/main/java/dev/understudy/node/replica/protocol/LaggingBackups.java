@@ -9,10 +9,8 @@ import org.jspecify.annotations.Nullable;
  * without them, and goes on feeding them as learners. See journal/leaving-backups-out.md.
  */
 public final class LaggingBackups {
-  /**
-   * A single ack may be this late. Leaving its sender out and taking it back costs about as much.
-   */
-  private static final long LATE_NANOS = 40_000_000;
+  /** What it takes to leave a backup out and to take it back. */
+  private static final long COST_NANOS = 20_000_000;
 
   private final Primary primary;
 
@@ -43,7 +41,7 @@ public final class LaggingBackups {
   public void leaveOut(List<Follower> chosen) {
     for (Follower follower : List.copyOf(chosen)) {
       Follower better = betterThan(follower);
-      if (better != null && (chosen.contains(better) || better.isLeftOut)) {
+      if (better != null && (chosen.contains(better) || mayComeIn(better))) {
         chosen.remove(follower);
         follower.candidate = false;
         if (chosen.stream().noneMatch(LaggingBackups::isAWholeCopy)) {
@@ -54,22 +52,30 @@ public final class LaggingBackups {
   }
 
   private @Nullable Follower betterThan(Follower follower) {
-    if (follower.ackTimer == null || !follower.isLive()) {
+    if (follower.ackTimer == null) {
       return null;
     }
-    long now = primary.replica.node.parts.clock().turnNanos();
-    boolean isLate = follower.ackTimer.lateNanos() > LATE_NANOS;
     for (Follower other : primary.followers) {
       if (other != follower
           && other.ackTimer != null
-          && (other.role == Follower.Role.MEMBER || other.isLeftOut)
+          && (other.role == Follower.Role.MEMBER || mayComeIn(other))
           && isAWholeCopy(other)
           && other.ackTimer.isPrompt()
-          && (isLate || follower.link.lateness.isHabitBeside(other.link.lateness, now))) {
+          && !other.link.isLate()
+          && !other.link.isLossy()
+          && (follower.link.isLate()
+              || follower.ackTimer.lateNanos() > other.link.lateness.tailNanos() + COST_NANOS)) {
         return other;
       }
     }
     return null;
+  }
+
+  /** A new member owes no grace of its own, so none joins before this term's is over. */
+  private boolean mayComeIn(Follower learner) {
+    return primary.grace.isOver()
+        && learner.role == Follower.Role.LEARNER
+        && (learner.isLeftOut || !primary.isServing());
   }
 
   private static boolean isAWholeCopy(Follower follower) {

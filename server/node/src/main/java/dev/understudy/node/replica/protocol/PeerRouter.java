@@ -82,6 +82,11 @@ final class PeerRouter implements Links.Listener {
   }
 
   @Override
+  public void onLatePeers() {
+    node.latePrimaries.review();
+  }
+
+  @Override
   public void onSuspected(int peer) {
     node.onSuspected.accept(peer);
   }

@@ -35,6 +35,8 @@ public final class Primary implements ReplicaRole {
     SERVING,
     /** Stopped for good, and waiting for the managers to start another term. */
     RELEASED,
+    /** Stopped for good, and waiting for the managers to regroup its partitions. */
+    ENDED,
     /** Unable to complete the log, and waiting likewise. */
     YIELDED,
     RESIGNED
@@ -338,6 +340,8 @@ public final class Primary implements ReplicaRole {
     }
     if (phase == Phase.RELEASED) {
       proposer.insist(Kind.RELEASE, parting);
+    } else if (phase == Phase.ENDED) {
+      proposer.insistOnTheEnd();
     } else if (phase == Phase.YIELDED && !replica.isDamageUnheard()) {
       // Otherwise the managers could appoint a successor that still counts on this log.
       proposer.insist(Kind.YIELD, parting);
@@ -463,6 +467,14 @@ public final class Primary implements ReplicaRole {
     parting = successor == null ? List.of() : List.of(successor);
     phase = Phase.RELEASED;
     replica.announce(Activity.RELEASED);
+  }
+
+  /** Stops for a regrouping, which may end the log at the commit point. */
+  public void end() {
+    phase = Phase.ENDED;
+    replica.announce(Activity.RELEASED);
+    watch();
+    advance();
   }
 
   /** Has it visited at each tick, until nothing waits. */

@@ -54,6 +54,7 @@ public final class ReplicaHost {
   public final StoppedReplicas stoppedReplicas = new StoppedReplicas(this);
   public final WaitingPrimaries waiting = new WaitingPrimaries();
   final DiskTroubles disk = new DiskTroubles(this);
+  final LatePrimaries latePrimaries = new LatePrimaries(this);
   final Owner owner;
 
   public IntConsumer onSuspected = peer -> {};
@@ -158,6 +159,7 @@ public final class ReplicaHost {
     stoppedReplicas.onTick(nowNanos);
     assignments.reconsiderRelayed();
     waiting.onTick(nowNanos);
+    latePrimaries.onTick(nowNanos);
     endedLogs.onTick(nowNanos);
   }
 

@@ -1,0 +1,100 @@
+package dev.understudy.node.link;
+
+import dev.understudy.node.Timing;
+import dev.understudy.protocol.wire.Levels;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Finds the peers that writes should not wait for, and tells the others. One end of a link cannot
+ * tell which of the two is at fault, but two peers that agree about a third can.
+ */
+public final class LatePeers {
+  private static final double USUAL_MEMORY_NANOS = 2e9;
+
+  /** A healthy peer's answer is up to this many times as old as usual, at any load. */
+  private static final int TAIL_FACTOR = 3;
+
+  private final Links links;
+  private List<Integer> late = List.of();
+
+  /** What is known of one peer. */
+  static final class Peer {
+    private double usualLagNanos;
+    private boolean isLate;
+    private List<Integer> told = List.of();
+    private List<Integer> heard = List.of();
+
+    void onOpen(Timing timing) {
+      usualLagNanos = (double) timing.hiccupNanos();
+      told = List.of();
+      heard = List.of();
+    }
+
+    boolean isLate() {
+      return isLate;
+    }
+
+    boolean findsLate(int node) {
+      return heard.contains(node);
+    }
+  }
+
+  LatePeers(Links links) {
+    this.links = links;
+  }
+
+  public boolean areAny() {
+    return !late.isEmpty();
+  }
+
+  void onTick() {
+    List<Integer> found = new ArrayList<>(0);
+    for (Link link : links.all()) {
+      link.loss.onTick(link.dialler.channel(), links.clock.turnNanos());
+      link.timeliness.isLate = link.isExpected() && isLate(link);
+      if (link.timeliness.isLate) {
+        found.add(link.peer());
+      }
+    }
+    boolean isNews = !found.equals(late);
+    late = found;
+    if (links.switchboard.level() >= Levels.THIRD) {
+      for (Link link : links.all()) {
+        if (link.isUp() && !link.timeliness.told.equals(late)) {
+          link.timeliness.told = late;
+          link.send(new PeerMessage.Late(late));
+        }
+      }
+    }
+    if (isNews) {
+      links.listener.onLatePeers();
+    }
+  }
+
+  /** A lossy link stalls only now and then, so one stall on any of a peer's links is enough. */
+  private boolean isLate(Link link) {
+    return isOverdue(link)
+        || link.lateness.isHabit(links.clock.turnNanos())
+        || (link.isLossy()
+            && (link.isLate()
+                || links.all().stream().anyMatch(each -> each.findsLate(link.peer()))));
+  }
+
+  /** An answer may have lain unread while this node was paused. */
+  private boolean isOverdue(Link link) {
+    Peer peer = link.timeliness;
+    long lagNanos =
+        Math.min(link.lagNanos(), links.clock.turnNanos() - links.clock.runsSinceNanos());
+    double tailNanos = TAIL_FACTOR * peer.usualLagNanos + (double) links.timing.heartbeatNanos();
+    double weight = Math.min(1, (double) links.timing.tickNanos() / USUAL_MEMORY_NANOS);
+    peer.usualLagNanos +=
+        weight * (Math.min((double) link.lagNanos(), tailNanos) - peer.usualLagNanos);
+    return (double) lagNanos > tailNanos;
+  }
+
+  void onHeard(Link link, PeerMessage.Late word) {
+    link.timeliness.heard = word.peers();
+    links.listener.onLatePeers();
+  }
+}

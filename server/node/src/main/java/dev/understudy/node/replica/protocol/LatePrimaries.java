@@ -1,0 +1,84 @@
+package dev.understudy.node.replica.protocol;
+
+import dev.understudy.node.link.Link;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.report.ReportMessage;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Asks the managers to replace a stream's primary that two other holders find late. It may be
+ * stopped or behind a lossy link, so nothing is asked of it. Its successor then leaves it out like
+ * any backup that lags. See journal/leaving-backups-out.md.
+ */
+final class LatePrimaries {
+  private static final long AGAIN_NANOS = 100_000_000L;
+
+  private final ReplicaHost node;
+  private long reviewedNanos;
+
+  private record Case(int primary, int second) {}
+
+  LatePrimaries(ReplicaHost node) {
+    this.node = node;
+  }
+
+  void onTick(long nowNanos) {
+    if (nowNanos - reviewedNanos >= AGAIN_NANOS) {
+      review();
+    }
+  }
+
+  void review() {
+    if (!node.links.latePeers.areAny()) {
+      return;
+    }
+    reviewedNanos = node.parts.clock().turnNanos();
+    Map<Case, List<Integer>> cases = new LinkedHashMap<>();
+    for (int stream : node.ownership.streams()) {
+      Replica replica = node.assignments.replica(stream);
+      int second = replica != null && couldSucceed(replica) ? seconder(replica) : NodeIds.NONE;
+      if (replica != null && second != NodeIds.NONE) {
+        Case found = new Case(replica.config().primary().node(), second);
+        cases.computeIfAbsent(found, unused -> new ArrayList<>()).add(stream);
+      }
+    }
+    cases.forEach(
+        (found, streams) ->
+            node.parts
+                .managers()
+                .passOn(new ReportMessage.Depose(found.primary, found.second, streams)));
+  }
+
+  private boolean couldSucceed(Replica replica) {
+    int primary = replica.config().primary().node();
+    return primary != NodeIds.NONE
+        && primary != node.self.node()
+        && replica.isComplete()
+        && node.links.to(primary).isLate();
+  }
+
+  /** A holder with the state that agrees, and with which the stream could go on; or nobody. */
+  private int seconder(Replica replica) {
+    Config config = replica.config();
+    int primary = config.primary().node();
+    for (int holder : config.holderIds()) {
+      if (holder != primary
+          && NodeIds.machine(holder) != NodeIds.machine(node.self.node())
+          && (config.isComplete(holder) || config.former(holder) != null)) {
+        Link link = node.links.to(holder);
+        if (link.isWell()
+            && !link.isLate()
+            && !link.isLossy()
+            && link.findsLate(primary)
+            && !link.findsLate(node.self.node())) {
+          return holder;
+        }
+      }
+    }
+    return NodeIds.NONE;
+  }
+}

@@ -1,0 +1,92 @@
+package dev.understudy.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.emulator.Machine;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A stream's primary that both backups find late is replaced without its help. */
+class LatePrimaryTest {
+  private final Story story =
+      new Story(1, "settings.store", "disk", "fleet.partitions", 12, "settings.streams", 3);
+  private final TimedWrites writes = new TimedWrites(story);
+  private int primary;
+
+  @BeforeEach
+  void begin() {
+    writes.longestFor(ofSeconds(6));
+    primary = story.primary();
+  }
+
+  @AfterEach
+  void close() {
+    story.close();
+  }
+
+  @Test
+  void aStoppedPrimaryCostsLittleMoreThanTheGraceAndIsTakenBack() {
+    story.node(primary).pause();
+    long longest = writes.longestFor(ofMillis(250));
+    assertTrue(longest > 100 && longest < 220, "it took " + longest);
+    assertNull(story.config().member(primary));
+
+    story.node(primary).resume();
+    writes.longestFor(ofMillis(500));
+    assertEquals(3, story.config().members().size());
+  }
+
+  @Test
+  void aShortPauseMovesNothing() {
+    long version = story.config().version();
+    story.node(primary).pause();
+    story.world.after(ofMillis(70), story.node(primary)::resume);
+    writes.longestFor(ofSeconds(1));
+    assertEquals(version, story.config().version());
+  }
+
+  @Test
+  void aPrimaryBehindSlowLinksLosesItsRoleAndTheClientIsTold() {
+    story.node(primary).degradeNetwork(0, ofMillis(400));
+    long longest = writes.longestFor(ofSeconds(2));
+    assertTrue(longest < 400, "it took " + longest);
+    assertNotEquals(primary, story.primary());
+  }
+
+  @Test
+  void aLossyNodeStaysOutBetweenItsStallsAndReturnsOnceItIsMended() {
+    story.node(primary).degradeNetwork(0.05, Duration.ZERO);
+    writes.longestFor(ofSeconds(5));
+    long version = story.config().version();
+    assertTrue(writes.longestFor(ofSeconds(10)) < 30);
+    assertEquals(version, story.config().version());
+    assertNull(story.config().member(primary));
+
+    story.node(primary).degradeNetwork(0, Duration.ZERO);
+    writes.longestFor(ofSeconds(7));
+    assertEquals(3, story.config().members().size());
+  }
+
+  @Test
+  void oneBackupAloneDeposesNobody() {
+    story.node(story.backups().get(0)).degradeNetwork(0, ofMillis(300));
+    writes.longestFor(ofSeconds(2));
+    assertEquals(primary, story.primary());
+  }
+
+  @Test
+  void nobodyTakesOverUntilTheManagersHaveAgreed() {
+    story.managers().forEach(Machine::pause);
+    story.node(primary).pause();
+    story.world.after(ofMillis(300), story.node(primary)::resume);
+    assertTrue(writes.longestFor(ofMillis(1)) >= 300);
+    story.managers().forEach(Machine::resume);
+  }
+}
