@@ -9,6 +9,8 @@ import dev.understudy.state.machine.RestoreStep.Standing;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,7 @@ public final class Restorer {
   private final Partitions partitions;
   private final int atOnce;
   private final PartitionSweep sweep;
+  private final StepsUnderWay underWay;
 
   /**
    * What the cluster now holds: the backup of that cluster, with its writes from before that time.
@@ -53,6 +56,7 @@ public final class Restorer {
     long ofRows = source.id(time) ^ (hasTermEnds ? 2 : 0);
     id = forgetsIds ? -ofRows : ofRows;
     sweep = new PartitionSweep(partitions.count);
+    underWay = new StepsUnderWay(partitions, atOnce);
   }
 
   public boolean pausesTimers() {
@@ -92,6 +96,7 @@ public final class Restorer {
     // No partition serves until all are loaded, so that no caller builds on a restore that fails.
     List<Standing> closed = closeAll();
     List<Long> lastSteps = sweep.run("loading", atOnce, at -> load(at, cuts, closed.get(at)));
+    underWay.awaitAll();
     IntFunction<RestoreStep> opening = at -> RestoreStep.bare(id, lastSteps.get(at), true);
     List<Standing> opened = partitions.writeAll("opening the partitions", opening);
     IntStream.range(0, opened.size())
@@ -160,21 +165,18 @@ public final class Restorer {
     if (standing.stage() != Stage.LOADING) {
       return standing.steps() - 1;
     }
+    AtomicReference<CompletableFuture<Boolean>> previous = new AtomicReference<>(CompletableFuture.completedFuture(true));
     Steps steps =
         new Steps(
             id,
             (step, bytes) -> {
               if (step.number() >= standing.steps()) {
-                take(partition, step);
+                previous.get().join();
+ previous.set(underWay.send(partition, step, bytes, after -> requireTaken(partition, step, after)));
               }
               sweep.moved(bytes);
             });
     return steps.end(requestIds.of(rows.read(partition, cuts, steps)));
-  }
-
-  /** Returns once the step is committed, whether by this call or an earlier one. */
-  private void take(int partition, RestoreStep step) {
-    requireTaken(partition, step, partitions.write(partition, step));
   }
 
   private void requireTaken(int partition, RestoreStep step, Standing standing) {

@@ -78,36 +78,13 @@ public final class RestoreCalls implements Channel.Handler<CallMessage>, Caller 
     }
     try {
       SystemCommand asked = SystemCommand.in(command, 0, command.length);
-      boolean isAllowed =
-          request instanceof CallMessage.WriteRequest
-              ? asked instanceof ResolveFailed
-                  || asked instanceof ResumeTimers
-                  || asked instanceof Visit
-                  || asked instanceof VisitIfThere
-                  || asked instanceof MarkJob
-                  || asked instanceof NoteImports
-                  || asked instanceof RunLine
-                  || asked instanceof EraseKey
-                  || asked instanceof Transition
-              : asked instanceof ListFailed
-                  || asked instanceof ListPutOff
-                  || asked instanceof TryLoad
-                  || asked instanceof CheckStates
-                  || asked instanceof ReadJob
-                  || asked instanceof ListImports
-                  || asked instanceof ReadLines
-                  || asked instanceof ReadKey
-                  || asked instanceof ListJobFailures
-                  || asked instanceof AskStation;
-      if (!isAllowed && !(asked instanceof RestoreStep)) {
+      int level = asked == null ? SystemCommand.NO_LEVEL : asked.operatorsLevel(request instanceof CallMessage.WriteRequest);
+ if (level == SystemCommand.NO_LEVEL) {
         return "this is not a step of a restore, nor another command for operators";
       } else if (command.length > Write.MAX_COMMAND_BYTES) {
         return "the step is too long";
-      } else if ((asked instanceof EraseKey
-              || asked instanceof NoteImports
-              || asked instanceof RunLine)
-          && !calls.hasLevel(Levels.THIRD)) {
-        return "this waits for feature level 3, which the cluster has not enabled";
+      } else if (!calls.hasLevel(level)) {
+ return "this waits for feature level " + level + ", which the cluster has not enabled";
       }
       byte[] call = Objects.requireNonNull(asked).call();
       return call == null ? null : calls.objectionToWrite(call, request.partition());

@@ -55,6 +55,14 @@ public sealed interface SystemCommand
         Transition,
         AskStation,
         AskLandmarks {
+  /** No cluster has this feature level. */
+  int NO_LEVEL = Integer.MAX_VALUE;
+
+  /** The feature level from which an operator may send it, or {@link #NO_LEVEL}. */
+  default int operatorsLevel(boolean asWrite) {
+    return SystemCodec.operatorsLevel(this, asWrite);
+  }
+
   /** The service's call that it runs, if it runs one. */
   default byte @Nullable [] call() {
     return null;
