@@ -1,5 +1,6 @@
 package dev.understudy.cli.backup;
 
+import dev.understudy.state.machine.Unbundle;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.machine.Deliver;
@@ -89,6 +90,10 @@ final class CommonCut {
         taker.accept(deliver.source(), deliver.sourceIndex());
       } else if (command instanceof Settle settle) {
         settle.targets().forEach(taken -> taker.accept(taken.target(), taken.targetIndex()));
+      } else if (command instanceof Unbundle unbundle) {
+        for (Unbundle.Opened bundle : unbundle.bundles()) {
+          bundle.taken().forEach(taken -> taker.accept(taken.target(), taken.targetIndex()));
+        }
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.understudy.cli.backup;
 
+import dev.understudy.state.mail.OutboxTable;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.schema.UpgradeRules;
@@ -87,7 +88,17 @@ public final class Restorer {
     requireEmpty(partitions.standings(partitions.all()));
     List<ArchiveCut> cuts = rows.check(requestIds::count);
     requestIds.requireRoom(partitions.count / cuts.size());
+    if (partitions.featureLevel < Levels.THIRD && partitions.schema.hasOutbox()) {
+      sweep.run("checking the messages", atOnce, at -> rows.read(at, cuts, Restorer::refuseBundle).length);
+    }
     return cuts;
+  }
+
+  private static void refuseBundle(byte[] group, byte[] key, byte[] value) {
+    if (OutboxTable.isBundle(group, key)) {
+      throw new IllegalArgumentException(
+          "the backup has messages in a form that needs feature level 3, which this cluster has not enabled. Nothing was changed.");
+    }
   }
 
   Report restore(List<ArchiveCut> cuts) {

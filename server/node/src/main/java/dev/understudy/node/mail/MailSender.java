@@ -1,5 +1,9 @@
 package dev.understudy.node.mail;
 
+import java.util.Objects;
+import dev.understudy.state.mail.Bundle;
+import dev.understudy.state.machine.ListParcels;
+import dev.understudy.state.machine.Unbundle;
 import dev.understudy.env.Slots;
 import dev.understudy.env.Timer;
 import dev.understudy.node.replica.due.PrimaryTerm;
@@ -36,7 +40,9 @@ final class MailSender implements OutboxTable.Watcher {
   /** A standby keeps the parcels that an entry settles, and logs them as one. */
   private static final int ENOUGH_SETTLED_BYTES = 4 << 20;
 
+  private static final int ENOUGH_LISTED_BYTES = 512 << 10;
   private static final long PAUSE_NANOS = 100_000_000;
+  private static final long LOOK_AGAIN_NANOS = 5_000_000;
 
   final PostOffice office;
   final PrimaryTerm primaryTerm;
@@ -44,10 +50,13 @@ final class MailSender implements OutboxTable.Watcher {
   private final Map<Integer, OutStream> streams = new LinkedHashMap<>(0);
   private final Slots<Awaited>.Queue uncommitted;
   private final Slots<Taken>.Queue unsettled;
+  private final Bundles bundles = new Bundles(this);
+  private long bundledMessages;
   private long runningIndex;
+  private long runningMillis;
   private @Nullable Timer settling;
 
-  /** Null once every backlog from before this term has its stream. */
+  /** Null once every backlog from before this term has its stream, and no bundle from then is left. */
   private @Nullable Survey survey = new Survey();
 
   private boolean hasEnded;
@@ -85,10 +94,44 @@ final class MailSender implements OutboxTable.Watcher {
                   taken.target(), parcel, taken.targetIndex(), ENOUGH_SETTLED_BYTES / count + 1));
         }
       }
+    } else if (write != null && SystemCommand.isIn(write, Unbundle.class)) {
+      onUnbundled(entry, (Unbundle) Objects.requireNonNull(SystemCommand.in(write)));
     } else if (entry.effect() != null) {
-      runningIndex = entry.index();
-      OutboxTable.watch(entry, this);
+      watch(entry, this);
     }
+  }
+
+  private void watch(Entry entry, OutboxTable.Watcher watcher) {
+    runningIndex = entry.index();
+    runningMillis = entry.wallMillis();
+    OutboxTable.watch(entry, watcher);
+  }
+
+  private void onUnbundled(Entry entry, Unbundle command) {
+    if (entry.effect() == null || entry.effect().kind() != Effect.Kind.RAN) {
+      command.bundles().forEach(bundles::onRefused);
+      return;
+    }
+    watch(
+        entry,
+        new OutboxTable.Watcher() {
+          @Override
+          public void onAdded(int target, Parcel parcel) {
+            // Only a bundle that the survey has found can be for a target without a stream.
+            var unused = streamTo(target);
+          }
+
+          @Override
+          public void onBacklog(int target, @Nullable Backlog backlog) {
+            MailSender.this.onBacklog(target, backlog);
+          }
+
+          @Override
+          public void onBundles(@Nullable Backlog backlog) {
+            MailSender.this.onBundles(backlog);
+          }
+        });
+    command.bundles().forEach(bundles::onOpened);
   }
 
   private static boolean isRefused(Entry entry) {
@@ -97,24 +140,61 @@ final class MailSender implements OutboxTable.Watcher {
 
   @Override
   public void onAdded(int target, Parcel parcel) {
+    add(streamTo(target), parcel, null);
+  }
+
+  @Override
+  public void onBundled(Bundle bundle) {
+    bundles.add(bundle);
+    settleSoon();
+  }
+
+  OutStream streamTo(int target) {
     OutStream stream = streams.get(target);
     if (stream == null) {
       stream = new OutStream(this, target, survey != null);
       streams.put(target, stream);
     }
-    stream.add(parcel, runningIndex);
+    return stream;
+  }
+
+  /** The entry that has just run has stored the parcel. */
+  void add(OutStream stream, Parcel parcel, Bundles.@Nullable Slice slice) {
+    stream.add(parcel, runningIndex, slice);
+    advanceOnceCommitted(stream);
+  }
+
+  void advanceOnceCommitted(OutStream stream) {
     uncommitted.add(new Awaited(runningIndex, stream));
   }
 
   @Override
   public void onBacklog(int target, @Nullable Backlog backlog) {
-    OutStream stream = backlog == null ? streams.remove(target) : streams.get(target);
-    if (stream != null && backlog != null) {
-      stream.messages = backlog.messages();
-      stream.backlogBytes = backlog.bytes();
-    } else if (stream != null) {
+    OutStream stream = streams.get(target);
+    if (stream != null) {
+      stream.setBacklog(backlog, runningMillis);
+      closeIfEmpty(stream);
+    }
+  }
+
+  @Override
+  public void onBundles(@Nullable Backlog backlog) {
+    long messages = backlog == null ? 0 : backlog.messages();
+    office.waitingMessages += messages - bundledMessages;
+    bundledMessages = messages;
+  }
+
+  /** Its last parcel is settled, so it has taken all earlier ones too. */
+  void closeIfEmpty(OutStream stream) {
+    if (stream.isEmpty()) {
+      streams.remove(stream.target, stream);
       stream.close();
     }
+  }
+
+  /** Until then the store may have parcels in bundles that no stream knows of. */
+  boolean hasSurveyed() {
+    return survey == null;
   }
 
   void onApplied(long index) {
@@ -139,6 +219,10 @@ final class MailSender implements OutboxTable.Watcher {
 
   private void settleSoon(Taken taken) {
     unsettled.add(taken);
+    settleSoon();
+  }
+
+  private void settleSoon() {
     if (settling == null) {
       settling = office.env.schedule(SETTLE_NANOS, this::settleInTurn);
     }
@@ -164,7 +248,21 @@ final class MailSender implements OutboxTable.Watcher {
       primaryTerm.log(
           new Settle(byTarget.values().stream().map(MailSender::merge).toList()).encode());
     }
+    while (primaryTerm.canRun() && unbundle(bundles.takeDue())) {
+      office.env.reached("messages are settled");
+    }
     settling = unsettled.isEmpty() ? null : office.env.schedule(PAUSE_NANOS, this::settleInTurn);
+    if (!bundles.isEmpty()) {
+      settleSoon();
+    }
+  }
+
+  private boolean unbundle(List<Unbundle.Opened> some) {
+    if (!some.isEmpty()) {
+      office.env.reached("a bundle is opened");
+      primaryTerm.log(new Unbundle(some).encode());
+    }
+    return !some.isEmpty();
   }
 
   private static Settle.Taken merge(List<Taken> ofOneTarget) {
@@ -177,10 +275,6 @@ final class MailSender implements OutboxTable.Watcher {
     return new Settle.Taken(ofOneTarget.get(0).target, targetIndex, parcels);
   }
 
-  long waitingMessages() {
-    return streams.values().stream().mapToLong(stream -> stream.messages).sum();
-  }
-
   boolean isIdle() {
     return survey == null && streams.isEmpty() && settling == null;
   }
@@ -189,6 +283,8 @@ final class MailSender implements OutboxTable.Watcher {
     hasEnded = true;
     streams.values().forEach(OutStream::close);
     streams.clear();
+    bundles.clear();
+    onBundles(null);
     uncommitted.clear();
     unsettled.clear();
     if (settling != null) {
@@ -196,10 +292,12 @@ final class MailSender implements OutboxTable.Watcher {
     }
   }
 
-  /** Finds the targets for which the outbox held something when the term began. */
+  /** Finds the targets for which the outbox held something when the term began, and opens the bundles from then. */
   private final class Survey {
     private boolean hasStarted;
     private int nextTarget;
+    private boolean hasListed;
+    private boolean hasBundles;
 
     void start() {
       if (!hasStarted) {
@@ -213,7 +311,10 @@ final class MailSender implements OutboxTable.Watcher {
     }
 
     private void ask() {
-      if (isWanted() && primaryTerm.canRun()) {
+      if (isWanted() && primaryTerm.canRun() && hasListed) {
+        primaryTerm.read(
+            new ListParcels(Bundle.TARGET, Stamp.NONE, ENOUGH_LISTED_BYTES), this::onBundlesListed);
+      } else if (isWanted() && primaryTerm.canRun()) {
         primaryTerm.read(new ListBacklogs(nextTarget), this::onListed);
       } else if (isWanted()) {
         office.env.schedule(PAUSE_NANOS, this::ask);
@@ -228,19 +329,42 @@ final class MailSender implements OutboxTable.Watcher {
       List<Backlog> found = ListBacklogs.RESULT.fromBytes(result);
       for (Backlog each : found) {
         nextTarget = each.target() + 1;
-        if (!streams.containsKey(each.target())) {
-          OutStream stream = new OutStream(MailSender.this, each.target(), true);
-          streams.put(each.target(), stream);
-          stream.messages = each.messages();
-          stream.backlogBytes = each.bytes();
-          stream.advance();
+        if (each.target() == Bundle.TARGET) {
+          hasBundles = true;
+        } else if (!streams.containsKey(each.target())) {
+          streamTo(each.target()).setBacklog(each, 0);
         }
       }
-      if (found.isEmpty()) {
-        survey = null;
+      hasListed = found.isEmpty();
+      if (hasListed && !hasBundles) {
+        end();
       } else {
         ask();
       }
+    }
+
+    /** It lists them again until those of earlier terms, which come first, are gone. */
+    private void onBundlesListed(Status status, byte[] result) {
+      if (status != Status.OK || !isWanted() || !primaryTerm.canRun()) {
+        office.env.schedule(PAUSE_NANOS, this::ask);
+        return;
+      }
+      List<Unbundle.Opened> earlier =
+          ListParcels.Found.CODEC.fromBytes(result).parcels().stream()
+              .filter(row -> !bundles.has(row.stamp()))
+              .map(row -> new Unbundle.Opened(row.stamp(), List.of()))
+              .toList();
+      if (unbundle(earlier)) {
+        office.env.reached("a new primary opens a bundle");
+        office.env.schedule(LOOK_AGAIN_NANOS, this::ask);
+      } else {
+        end();
+      }
+    }
+
+    private void end() {
+      survey = null;
+      List.copyOf(streams.values()).forEach(OutStream::advance);
     }
   }
 }

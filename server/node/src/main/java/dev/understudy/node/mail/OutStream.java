@@ -1,5 +1,7 @@
 package dev.understudy.node.mail;
 
+import org.jspecify.annotations.Nullable;
+import dev.understudy.state.mail.Backlog;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.state.machine.ListParcels;
@@ -32,12 +34,6 @@ final class OutStream {
   /** When it began to wait for a receipt, or to pause. */
   long sinceNanos;
 
-  /** How many messages the outbox has for the target. */
-  long messages;
-
-  /** What those take. */
-  long backlogBytes;
-
   /** The partition whose search it has last joined. */
   int sought;
 
@@ -53,6 +49,17 @@ final class OutStream {
   /** The oldest of those that have made room, whose receipt may yet come. Nothing is held then. */
   private final ArrayDeque<Unloaded> unloaded = new ArrayDeque<>(0);
 
+  /** Its parcels that are in bundles, in order. A reading of the store does not show them. */
+  private final List<Bundles.Slice> bundled = new ArrayList<>(1);
+
+  /** The first of those that the reading under way may miss. */
+  private @Nullable Stamp missed;
+
+  // What the outbox has for the target in rows of its own.
+  private long messages;
+  private long backlogBytes;
+
+  private int bundledBytes;
   private int heldBytes;
   private boolean isBehind;
   private boolean isLoading;
@@ -68,9 +75,9 @@ final class OutStream {
   private int takenOfOldest;
 
   /** It may be sent once that entry is committed. */
-  private record Held(Parcel parcel, long index) {}
+  private record Held(Parcel parcel, long index, Bundles.@Nullable Slice slice) {}
 
-  private record Unloaded(Stamp stamp, int bytes) {}
+  private record Unloaded(Stamp stamp, int bytes, Bundles.@Nullable Slice slice) {}
 
   private enum State {
     IDLE,
@@ -88,24 +95,52 @@ final class OutStream {
   }
 
   /** An entry that is not yet committed has added a parcel. */
-  void add(Parcel parcel, long index) {
+  void add(Parcel parcel, long index, Bundles.@Nullable Slice slice) {
     newest = parcel.stamp();
+    if (slice != null) {
+      bundled.add(slice);
+      bundledBytes += slice.bytes;
+      missed = missed == null ? slice.stamp : missed;
+    }
     isBehind |=
         heldBytes >= MOST_HELD_BYTES
             || !office.hasRoom()
             || (isStalled() && office.isHalfFull())
             || office.env.rarely("a parcel is read back from the store");
     if (!isBehind) {
-      hold(parcel, index);
+      hold(parcel, index, slice);
     }
+  }
+
+  void onUnbundled(Bundles.Slice slice) {
+    bundled.remove(slice);
+    bundledBytes -= slice.bytes;
+    if (isBehind && !isEmpty()) {
+      sender.advanceOnceCommitted(this);
+    }
+  }
+
+  /** Takes the logged time of the change, or 0 if it was found in the store. */
+  void setBacklog(@Nullable Backlog backlog, long wallMillis) {
+    long newMessages = backlog == null ? 0 : backlog.messages();
+    long newBytes = backlog == null ? 0 : backlog.bytes();
+    office.waitingMessages += newMessages - messages;
+    office.backlog.onChanged(
+        target, backlogBytes, newBytes, backlog == null ? wallMillis : backlog.movedMillis());
+    messages = newMessages;
+    backlogBytes = newBytes;
+  }
+
+  boolean isEmpty() {
+    return messages == 0 && bundled.isEmpty();
   }
 
   private boolean isStalled() {
     return state == State.SEARCHING || refusedNanos != 0 || waits > 0;
   }
 
-  private void hold(Parcel parcel, long index) {
-    held.add(new Held(parcel, index));
+  private void hold(Parcel parcel, long index, Bundles.@Nullable Slice slice) {
+    held.add(new Held(parcel, index, slice));
     count(PostOffice.weightOf(parcel));
   }
 
@@ -140,7 +175,7 @@ final class OutStream {
               target,
               committed,
               parcels,
-              backlogBytes,
+              backlogBytes + bundledBytes,
               sender.primaryTerm.machines(),
               isOverdue));
     }
@@ -158,15 +193,25 @@ final class OutStream {
   }
 
   private void load() {
-    if (isLoading) {
+    if (isLoading || !sender.hasSurveyed()) {
       return;
     } else if (!sender.primaryTerm.canRun() || !office.hasRoom()) {
       await(State.PAUSED);
       return;
     }
+    bundled.stream().filter(each -> each.stamp.isAfter(taken)).forEach(Bundles.Slice::wantRow);
+    missed = firstBundled();
     isLoading = true;
     office.countHeld(BATCH_BYTES);
     sender.primaryTerm.read(new ListParcels(target, taken, BATCH_BYTES), this::onLoaded);
+  }
+
+  private @Nullable Stamp firstBundled() {
+    return bundled.stream()
+        .map(each -> each.stamp)
+        .filter(stamp -> stamp.isAfter(taken))
+        .findFirst()
+        .orElse(null);
   }
 
   private void onLoaded(Status status, byte[] result) {
@@ -184,23 +229,30 @@ final class OutStream {
     // A receipt may have come meanwhile.
     found.parcels().stream()
         .filter(parcel -> parcel.stamp().isAfter(taken))
-        .forEach(parcel -> hold(parcel, 0));
+        .filter(parcel -> missed == null || missed.isAfter(parcel.stamp()))
+        .forEach(parcel -> hold(parcel, 0, null));
     isBehind =
         found.hasMore() || newest.isAfter(held.isEmpty() ? taken : held.getLast().parcel.stamp());
-    advance();
+    Stamp awaited = firstBundled();
+    if (held.isEmpty() && awaited != null && awaited.equals(missed)) {
+      // Its bundle may have come during the reading. Opening that lets the stream go on.
+      bundled.forEach(Bundles.Slice::wantRow);
+    } else {
+      advance();
+    }
   }
 
   void onReceipt(MailMessage.Receipt receipt) {
     office.onHeard(node);
     Stamp before = taken;
     while (!held.isEmpty() && !held.element().parcel.stamp().isAfter(receipt.through())) {
-      Parcel parcel = held.remove().parcel;
-      count(-PostOffice.weightOf(parcel));
-      onTaken(parcel.stamp(), parcel.value().length, receipt);
+      Held first = held.remove();
+      count(-PostOffice.weightOf(first.parcel));
+      onTaken(first.parcel.stamp(), first.parcel.value().length, first.slice, receipt);
     }
     while (!unloaded.isEmpty() && !unloaded.element().stamp.isAfter(receipt.through())) {
       Unloaded parcel = unloaded.remove();
-      onTaken(parcel.stamp, parcel.bytes, receipt);
+      onTaken(parcel.stamp, parcel.bytes, parcel.slice, receipt);
     }
     if (receipt.outcome() == MailMessage.Outcome.TAKEN && taken.isAfter(before)) {
       goOn();
@@ -212,13 +264,15 @@ final class OutStream {
     }
   }
 
-  private void onTaken(Stamp parcel, int bytes, MailMessage.Receipt receipt) {
+  private void onTaken(Stamp parcel, int bytes, Bundles.@Nullable Slice slice, MailMessage.Receipt receipt) {
     taken = parcel;
     waits = 0;
     refusedNanos = 0;
     pausedUntilNanos = 0;
     takenOfOldest = 0;
-    sender.onTaken(target, parcel, bytes, receipt.targetIndex());
+    if (slice == null || !slice.tryNoteTaken(receipt.targetIndex())) {
+      sender.onTaken(target, parcel, bytes, receipt.targetIndex());
+    }
   }
 
   private void onRefused(int takenOfParcel) {
@@ -252,8 +306,7 @@ final class OutStream {
     if (office.isHalfFull()) {
       held.stream()
           .limit(MOST_UNLOADED)
-          .map(Held::parcel)
-          .forEach(parcel -> unloaded.add(new Unloaded(parcel.stamp(), parcel.value().length)));
+          .forEach(each -> unloaded.add(new Unloaded(each.parcel.stamp(), each.parcel.value().length, each.slice)));
       letGo();
       isBehind = true;
     }
@@ -299,6 +352,7 @@ final class OutStream {
 
   void close() {
     enter(State.CLOSED);
+    setBacklog(null, 0);
     letGo();
   }
 }

@@ -37,6 +37,7 @@ public final class PostOffice {
   final Environment env;
   final Searches searches;
   final BlockedKeys blockedKeys;
+  final LoopBacklog backlog;
   final Switchboard switchboard;
 
   // The items of all partitions' queues, so that no partition is given references to new objects.
@@ -47,6 +48,8 @@ public final class PostOffice {
 
   /** Counts repeats too. */
   long delivered;
+
+  long waitingMessages;
 
   private final NodeClock clock;
   private final Replicas replicas;
@@ -71,6 +74,7 @@ public final class PostOffice {
     env = parts.env();
     clock = parts.clock();
     blockedKeys = parts.state().jams();
+    backlog = new LoopBacklog(blockedKeys, partitions);
     switchboard = parts.switchboard();
     self = parts.log().self().node();
     partitionLocations = new PartitionLocations(parts, own, partitions, this::onNewRoutes);
@@ -127,6 +131,7 @@ public final class PostOffice {
   public void onTick() {
     messageRouter.onTick();
     blockedKeys.expire(clock.turnNanos());
+    backlog.onTick(clock.turnNanos() / 1_000_000);
     expire(waitingLong, PATIENCE_NANOS);
     expire(waitingBriefly, BRIEF_NANOS);
   }
@@ -139,7 +144,7 @@ public final class PostOffice {
 
   /** How many messages the partitions led here have yet to settle. */
   public long waitingMessages() {
-    return desks.values().stream().mapToLong(desk -> desk.sender.waitingMessages()).sum();
+    return waitingMessages;
   }
 
   public long deliveredMessages() {

@@ -1,5 +1,6 @@
 package dev.understudy.state.calls;
 
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.service.rows.KeptMessage;
@@ -53,13 +54,17 @@ final class Outgoing {
     if (blockedKeys.holdsAny() && mayBeHeld(sender)) {
       requireNoneHeld(blockedKeys, shared.host.events().partitions());
     }
+    if (blockedKeys.hasFullTargets() && mayBeHeld(sender)) {
+      requireNoneFull(blockedKeys, sender, shared.host.events().partitions());
+    }
     Backlog full =
         new OutboxTable(store)
             .addUnlessFull(
                 sender.entry(),
                 messages,
                 shared.host.events().partitions(),
-                backlog -> isFull(backlog, sender, shared));
+                backlog -> isFull(backlog, sender, shared),
+                shared.host.events().level() < Levels.THIRD ? 0 : shared.limits.backlogBytes());
     if (full != null) {
       String what = "met a full backlog for partition " + full.target();
       throw mayBeHeld(sender) && isStuck(full, sender)
@@ -68,6 +73,19 @@ final class Outgoing {
     }
     messages = List.of();
     bytes = 0;
+  }
+
+  private void requireNoneFull(BlockedKeys blockedKeys, Request sender, int partitions) {
+    for (Parcel.Message each : messages) {
+      int target = Partitioning.partitionOf(each.to(), 0, each.to().length, partitions);
+      Backlog full = blockedKeys.fullBacklogFor(target);
+      String what = "met its node's full backlog for partition ";
+      if (full != null && isStuck(full, sender)) {
+        throw new Stuck(what + target + ", which is not taking messages");
+      } else if (full != null && sender.handler() == null) {
+        throw new StoreCall.Crowded(what + target);
+      }
+    }
   }
 
   private void requireNoneHeld(BlockedKeys blockedKeys, int partitions) {

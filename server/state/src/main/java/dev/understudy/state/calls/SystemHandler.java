@@ -1,5 +1,6 @@
 package dev.understudy.state.calls;
 
+import dev.understudy.state.machine.Unbundle;
 import dev.understudy.protocol.Effect;
 import dev.understudy.service.rows.KeyedStore;
 import dev.understudy.service.rows.SystemRows;
@@ -130,6 +131,8 @@ interface SystemHandler {
       return new DeliverHandler(deliver);
     } else if (command instanceof Settle settle) {
       return onRowsAt(settle::runOn);
+    } else if (command instanceof Unbundle unbundle) {
+      return onRowsAt(unbundle::runOn);
     } else if (command instanceof ListBacklogs list) {
       return onRows(list::runOn);
     } else if (command instanceof ListParcels list) {

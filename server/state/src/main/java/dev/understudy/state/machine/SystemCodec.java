@@ -35,6 +35,7 @@ final class SystemCodec {
           kind("FIR1", Fire.class),
           kind("OFF1", PutOff.class),
           kind("SET1", Settle.class),
+          kind("UNB1", Unbundle.class),
           kind("BKL1", ListBacklogs.class),
           kind("PCL1", ListParcels.class),
           kind("FLD1", ListFailed.class).operatorsRead(),

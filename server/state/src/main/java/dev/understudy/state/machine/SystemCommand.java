@@ -31,6 +31,7 @@ public sealed interface SystemCommand
         CountRecovery,
         Deliver,
         Settle,
+        Unbundle,
         ListBacklogs,
         ListParcels,
         ListFailed,

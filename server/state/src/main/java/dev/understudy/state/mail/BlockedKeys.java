@@ -1,5 +1,7 @@
 package dev.understudy.state.mail;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Map;
 import dev.understudy.protocol.wire.Checksums;
 import java.util.List;
 import java.util.SortedMap;
@@ -8,7 +10,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * The keys to which a loop sends nothing new for now, since their messages end up in a jam: a full
- * backlog that stands still, on a disk that is short of space. Only the loop changes it.
+ * backlog that stands still, on a disk that is short of space. The same holds for all keys of a partition for which the loop as a whole has too much waiting. Only the loop changes it.
  */
 public final class BlockedKeys {
   private final long limitBytes;
@@ -17,6 +19,8 @@ public final class BlockedKeys {
   /** Workers read it, so a change replaces it. */
   private volatile SortedMap<Long, Long> untilNanos = new TreeMap<>();
 
+  private volatile Map<Integer, Backlog> fullTargets = Map.of();
+
   public BlockedKeys(long limitBytes, BooleanSupplier isShortOfSpace) {
     this.limitBytes = limitBytes;
     this.isShortOfSpace = isShortOfSpace;
@@ -24,6 +28,24 @@ public final class BlockedKeys {
 
   public static int hashOf(byte[] key) {
     return Checksums.of(key, 0, key.length);
+  }
+
+  /** What may wait between two partitions. */
+  public long limitBytes() {
+    return limitBytes;
+  }
+
+  /** Takes the sums of the loop's backlogs, for the targets at which those are too large. */
+  public void setFullTargets(Map<Integer, Backlog> sums) {
+    fullTargets = sums;
+  }
+
+  public boolean hasFullTargets() {
+    return !fullTargets.isEmpty();
+  }
+
+  public @Nullable Backlog fullBacklogFor(int target) {
+    return fullTargets.get(target);
   }
 
   public boolean mayFormHere() {

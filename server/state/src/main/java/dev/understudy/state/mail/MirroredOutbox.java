@@ -119,7 +119,7 @@ public final class MirroredOutbox {
     OutboxTable outbox = new OutboxTable(rows);
     BiConsumer<byte[], byte[]> inherit =
         (key, value) ->
-            outbox.inherit(OutboxTable.parcelOf(key, value), partition, partitions, wallMillis);
+            OutboxTable.parcelsIn(key, value).forEach(each -> outbox.inherit(each, partition, partitions, wallMillis));
     BiConsumer<byte[], byte[]> inheritAll =
         (step, kept) -> {
           for (Decoder in = new Decoder(kept); in.remaining() > 0; ) {

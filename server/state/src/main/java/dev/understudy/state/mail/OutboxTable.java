@@ -1,5 +1,6 @@
 package dev.understudy.state.mail;
 
+import java.util.function.IntPredicate;
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Partitioning;
@@ -17,11 +18,13 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** A partition's unsettled {@link Parcel}s, by target and stamp, with each target's backlog. */
+/** A partition's unsettled {@link Parcel}s, by target and stamp, with each target's backlog. Recent ones may be in {@link Bundle}s. */
 public final class OutboxTable {
   private static final byte[] PARCELS = SystemGroups.ofPartition(SystemGroups.Space.OUTBOX);
   private static final byte[] BACKLOGS = SystemGroups.ofPartition(SystemGroups.Space.BACKLOGS);
   private static final int ENOUGH_PARCEL_BYTES = 32 << 10;
+
+  private static final int ENOUGH_BUNDLE_BYTES = 256 << 10;
 
   private final Rows parcels;
   private final Rows backlogs;
@@ -30,7 +33,14 @@ public final class OutboxTable {
   public interface Watcher {
     void onAdded(int target, Parcel parcel);
 
-    /** It is null once all is settled. */
+    default void onBundled(Bundle bundle) {
+      bundle.items().forEach(each -> onAdded(each.target(), each.parcel()));
+    }
+
+    /** The backlog of {@link Bundle#TARGET}. */
+    default void onBundles(@Nullable Backlog backlog) {}
+
+    /** It is null once all is settled. Parcels in bundles do not count. */
     void onBacklog(int target, @Nullable Backlog backlog);
   }
 
@@ -44,11 +54,17 @@ public final class OutboxTable {
     Changes.forEachRow(
         entry,
         (group, key, value) -> {
-          if (value != null && Arrays.equals(group, PARCELS)) {
-            watcher.onAdded(targetOf(key), parcelOf(key, value.toBytes()));
+          if (value != null && isBundle(group, key)) {
+            watcher.onBundled(Bundle.decode(stampOf(key), value.toBytes()));
+          } else if (value != null && Arrays.equals(group, PARCELS)) {
+            watcher.onAdded(targetOf(key), new Parcel(stampOf(key), value.toBytes()));
           } else if (Arrays.equals(group, BACKLOGS)) {
-            watcher.onBacklog(
-                targetOf(key), value == null ? null : Backlog.CODEC.fromBytes(value.toBytes()));
+            Backlog backlog = value == null ? null : Backlog.CODEC.fromBytes(value.toBytes());
+            if (targetOf(key) == Bundle.TARGET) {
+              watcher.onBundles(backlog);
+            } else {
+              watcher.onBacklog(targetOf(key), backlog);
+            }
           }
         });
   }
@@ -71,9 +87,11 @@ public final class OutboxTable {
   /**
    * Adds the messages of one write and returns null, unless one of their targets already has a full
    * backlog. Then it returns that.
+   *
+   * @param bundledBytes it makes bundles while those that are there take less
    */
   public @Nullable Backlog addUnlessFull(
-      Entry write, List<Parcel.Message> sent, int partitions, Predicate<Backlog> isFull) {
+      Entry write, List<Parcel.Message> sent, int partitions, Predicate<Backlog> isFull, long bundledBytes) {
     Map<Integer, List<Parcel.Message>> byTarget = new TreeMap<>();
     for (Parcel.Message each : sent) {
       int target = Partitioning.partitionOf(each.to(), 0, each.to().length, partitions);
@@ -89,9 +107,64 @@ public final class OutboxTable {
           backlog == null ? new Backlog(target, partitions, 0, 0, write.wallMillis()) : backlog);
     }
     Stamp first = new Stamp(0, write.term(), write.index(), 0);
-    found.replaceAll(each -> add(each, first, Objects.requireNonNull(byTarget.get(each.target()))));
-    found.forEach(this::put);
+    Backlog bundles =
+        found.size() > 1 && bundledBytes > 0
+            ? backlogOf(Bundle.TARGET, partitions, write.wallMillis())
+            : null;
+    List<Bundle.Item> items = new ArrayList<>();
+    List<Backlog> grown = new ArrayList<>();
+    for (Backlog each : found) {
+      List<Parcel.Message> messages = Objects.requireNonNull(byTarget.get(each.target()));
+      int bytes = Parcel.weightOf(messages);
+      boolean isSoonTaken = bytes < ENOUGH_PARCEL_BYTES && !each.isStuckAt(write.wallMillis());
+      if (isSoonTaken && bundles != null && bundles.bytes() < bundledBytes) {
+        items.add(new Bundle.Item(each.target(), Parcel.of(first, messages, bytes)));
+      } else {
+        grown.add(add(each, first, messages));
+      }
+    }
+    if (!items.isEmpty()) {
+      grown.add(addBundles(Objects.requireNonNull(bundles), first, items));
+    }
+    grown.forEach(this::put);
     return null;
+  }
+
+  private Backlog addBundles(Backlog before, Stamp first, List<Bundle.Item> items) {
+    Backlog after = before;
+    for (int start = 0, end = 0, number = 0; start < items.size(); start = end, number++) {
+      int bytes = 0;
+      while (end < items.size() && bytes < ENOUGH_BUNDLE_BYTES) {
+        bytes += 2 * Integer.BYTES + items.get(end++).parcel().value().length;
+      }
+      Bundle bundle = new Bundle(first.plus(number), items.subList(start, end));
+      byte[] value = bundle.encode(bytes);
+      parcels.put(keyOf(Bundle.TARGET, bundle.stamp()), value);
+      after = after.plus(bundle.messages(), value.length);
+    }
+    return after;
+  }
+
+  /** Removes a bundle if it is still here, and gives its parcels that are not taken their rows. */
+  public void unbundle(Stamp stamp, IntPredicate isTakenBy, long wallMillis) {
+    byte[] key = keyOf(Bundle.TARGET, stamp);
+    byte[] value = parcels.get(key);
+    if (value == null) {
+      return;
+    }
+    Backlog bundles = Objects.requireNonNull(backlogOf(Bundle.TARGET));
+    Bundle bundle = Bundle.decode(stamp, value);
+    for (Bundle.Item item : bundle.items()) {
+      if (!isTakenBy.test(item.target())) {
+        Parcel parcel = item.parcel();
+        parcels.put(keyOf(item.target(), parcel.stamp()), parcel.value());
+        put(
+            backlogOf(item.target(), bundles.partitions(), wallMillis)
+                .plus(parcel.count(), parcel.value().length));
+      }
+    }
+    parcels.delete(key);
+    put(bundles.plus(-bundle.messages(), -value.length).movedAt(wallMillis));
   }
 
   private Backlog add(Backlog before, Stamp first, List<Parcel.Message> messages) {
@@ -131,8 +204,7 @@ public final class OutboxTable {
         continue;
       }
       Backlog before =
-          Objects.requireNonNullElse(
-              backlogOf(targets[start]), new Backlog(targets[start], partitions, 0, 0, wallMillis));
+backlogOf(targets[start], partitions, wallMillis);
       put(add(before, parcel.stamp().plus(start), messages.subList(start, end)));
     }
   }
@@ -154,12 +226,12 @@ public final class OutboxTable {
     put(left.movedAt(wallMillis));
   }
 
-  /** Shows a target's parcels after a stamp, in order, until the visitor says no. */
+  /** Shows a target's parcels after a stamp, in order, until the visitor says no. Those in bundles are left out. For {@link Bundle#TARGET} it shows the bundles' rows. */
   public void visitAfter(int target, Stamp passed, Predicate<Parcel> visitor) {
     parcels.ascend(
         keyOf(target, passed.plus(1)),
         keyOf(target, Stamp.LAST),
-        (key, value) -> visitor.test(parcelOf(key, value)));
+        (key, value) -> visitor.test(new Parcel(stampOf(key), value)));
   }
 
   /** The same for the backlogs, from a target on. */
@@ -175,8 +247,21 @@ public final class OutboxTable {
     return Arrays.equals(group, PARCELS) ? keyOf(targetOf(key), stampOf(key).restored()) : key;
   }
 
-  public static Parcel parcelOf(byte[] key, byte[] value) {
-    return new Parcel(stampOf(key), value);
+  /** Those of a row of the outbox. */
+  public static List<Parcel> parcelsIn(byte[] key, byte[] value) {
+    return targetOf(key) == Bundle.TARGET
+        ? Bundle.decode(stampOf(key), value).items().stream().map(Bundle.Item::parcel).toList()
+        : List.of(new Parcel(stampOf(key), value));
+  }
+
+  /** Takes a row of any group. */
+  public static boolean isBundle(byte[] group, byte[] key) {
+    return Arrays.equals(group, PARCELS) && targetOf(key) == Bundle.TARGET;
+  }
+
+  private Backlog backlogOf(int target, int partitions, long wallMillis) {
+    Backlog found = backlogOf(target);
+    return found == null ? new Backlog(target, partitions, 0, 0, wallMillis) : found;
   }
 
   private @Nullable Backlog backlogOf(int target) {

@@ -21,6 +21,14 @@ public record Parcel(Stamp stamp, byte[] value) {
     }
   }
 
+  static int weightOf(List<Message> messages) {
+    int bytes = 0;
+    for (Message each : messages) {
+      bytes += each.weightBytes();
+    }
+    return bytes;
+  }
+
   /** The messages must be from one key. */
   static Parcel of(Stamp stamp, List<Message> messages, int bytes) {
     byte[] from = messages.get(0).from;

@@ -1,5 +1,7 @@
 package dev.understudy.simulation.check;
 
+import dev.understudy.protocol.Write;
+import dev.understudy.state.machine.Unbundle;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.service.rows.KeptMessage;
@@ -114,6 +116,11 @@ public final class MessageLedger {
   }
 
   private static void forEachSent(Entry entry, Consumer<Parcel.Message> taker) {
+    Write write = entry.write();
+    if (write != null && SystemCommand.isIn(write, Unbundle.class)) {
+      // It only moves messages from row to row.
+      return;
+    }
     OutboxTable.watch(
         entry,
         new OutboxTable.Watcher() {
