@@ -117,8 +117,15 @@ final class Dispatcher implements NodeConnection.Listener {
       link.send(new CallMessage.Ping());
     }
     boolean passes = (call.id == null && lane.letsReadsPass()) || lane.letsPass(call.keyHash);
+    boolean isQuiet = false;
     if (link != null && passes) {
       lane.send(call, link, now);
+    } else if (link != null
+        && lane.isNew()
+        && call.deadlineNanos - now > 2 * QuietLanes.LONGEST_NANOS
+        && link.outbox.tryTakeAtOnce(now)) {
+      lane.sendQuietly(call, link, now);
+      isQuiet = lane.isQuiet();
     } else if (link != null) {
       if (call.chained == null || call.chained.isNext()) {
         link.outbox.giveUps.onStarted(call, now);
@@ -129,7 +136,7 @@ final class Dispatcher implements NodeConnection.Listener {
       laneRouter.seek(lane, now);
     }
     // A call that joins a lane's wait for its turn changes nothing that a tick looks at.
-    if (lane.turn == null || lane.doubtsRoute) {
+    if ((lane.turn == null && !isQuiet) || lane.doubtsRoute) {
       sweeper.agenda.wake(lane);
     }
     if (!ticking) {
@@ -527,8 +534,9 @@ final class Dispatcher implements NodeConnection.Listener {
   private void forget(Call call, Outcome outcome) {
     calls.remove(call.serial);
     openBytes -= call.command.length;
+    boolean wasQuiet = call.lane.isQuiet();
     call.lane.remove(call);
-    if (call.lane.isEmpty() && !call.lane.isCalm() && !call.lane.hasTimedOut()) {
+    if (call.lane.isEmpty() && (wasQuiet || !call.lane.isCalm()) && !call.lane.hasTimedOut()) {
       lanes.remove(call.lane.partition);
     }
     if (call.chained != null) {

@@ -23,8 +23,28 @@ final class DueLanes {
 
   private List<Lane> awake = new ArrayList<>();
 
+  private final QuietLanes quiet = new QuietLanes();
+
+  /** Leaves a new lane alone, whose call has just been sent. */
+  void restQuietly(Lane lane, long now) {
+    quiet.add(lane, now);
+  }
+
+  /** A quiet lane has ended with its call. */
+  void forget(Lane lane) {
+    quiet.remove(lane);
+  }
+
+  /** Wakes the quiet lanes whose calls were sent by that time. */
+  void wakeQuiet(long sentByNanos) {
+    for (Lane lane; (lane = quiet.oldestBy(sentByNanos)) != null; ) {
+      wake(lane);
+    }
+  }
+
   void wake(Lane lane) {
     if (lane.agendaSlot != AWAKE) {
+      quiet.remove(lane);
       lane.agendaSlot = AWAKE;
       awake.add(lane);
     }

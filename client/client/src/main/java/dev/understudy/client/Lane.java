@@ -32,6 +32,9 @@ final class Lane {
   /** Its place in the {@link DueLanes}. */
   long agendaSlot;
 
+  /** Its place in the {@link QuietLanes}. */
+  int quietPlace = QuietLanes.NOWHERE;
+
   /** Where the calls that have been sent are waiting: at the primary, or at a relay. */
   @Nullable NodeConnection target;
 
@@ -165,8 +168,22 @@ final class Lane {
     }
   }
 
+  /** Whether nothing has happened to it but that its one call has come. */
+  boolean isNew() {
+    return agendaSlot == 0 && unsent == 1 && inFlight == 0 && isCalm();
+  }
+
+  /** Whether nothing has happened since but that the call was sent. */
+  boolean isQuiet() {
+    return quietPlace != QuietLanes.NOWHERE;
+  }
+
   void remove(Call call) {
-    agenda.wake(this);
+    if (isQuiet()) {
+      agenda.forget(this);
+    } else {
+      agenda.wake(this);
+    }
     if (call.link == null) {
       unqueue(call);
     } else {
@@ -185,7 +202,7 @@ final class Lane {
     call.older = null;
     call.newer = null;
     // A link that is lost takes back only the lanes that have calls.
-    if (oldest == null) {
+    if (oldest == null && turn != null) {
       setTurn(null);
     }
   }
@@ -296,6 +313,18 @@ final class Lane {
       stall();
     }
     agenda.wake(this);
+    attempt(call, link, now);
+  }
+
+  /** The same for the call of a lane that {@link #isNew}, which then needs no attention. */
+  void sendQuietly(Call call, NodeConnection link, long now) {
+    if (link.isWorthSending(call, now)) {
+      agenda.restQuietly(this, now);
+      attempt(call, link, now);
+    }
+  }
+
+  private void attempt(Call call, NodeConnection link, long now) {
     unqueue(call);
     call.attempts++;
     call.doubts++;

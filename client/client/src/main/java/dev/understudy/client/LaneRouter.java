@@ -72,7 +72,9 @@ final class LaneRouter {
     boolean relayed = chosen != null && chosen.node != node;
     // A relay that has become the primary still holds what it passed to the old one.
     if (chosen != lane.target || node != lane.primary) {
-      lane.recall(false);
+      if (lane.target != null) {
+        lane.recall(false);
+      }
       // Another relay leads to the same primary, so the pause that it earned still stands.
       if (!relayed || !lane.relayed || node != lane.primary) {
         lane.resume();

@@ -73,6 +73,9 @@ final class OverdueLanes {
     }
     boolean beganShedding = !wasShedding && shedder.sheds(now);
     wasShedding = shedder.sheds(now);
+    long quietNanos =
+        Math.min(links.pace.beyondUsual(STALLED_AFTER_NANOS), QuietLanes.LONGEST_NANOS);
+    agenda.wakeQuiet(now - quietNanos);
     return agenda.take(backlogHalted || beganShedding ? Long.MAX_VALUE : now);
   }
 

@@ -63,6 +63,13 @@ final class SendQueue {
     }
   }
 
+  /** Whether a call may leave at once, since all that wait will leave in this turn too. */
+  boolean tryTakeAtOnce(long now) {
+    boolean hasRoom = !hasBacklog && movingCalls + queuedCalls < window.calls() && !giveUps.areLasting(now);
+    inUse = hasRoom ? movingCalls + 1 : inUse;
+    return hasRoom;
+  }
+
   void onAnswered(long tookNanos, long patienceNanos, long now) {
     answeredNanos = now;
     latestTookNanos = tookNanos;

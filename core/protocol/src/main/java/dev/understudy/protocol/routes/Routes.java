@@ -29,53 +29,85 @@ public final class Routes {
   /** A page, and the changes to it in blocks, which are made as they are needed. */
   private static final class Shelf {
     private static final int BLOCK = 64;
+    private static final int BLOCKS = RoutePage.PARTITIONS / BLOCK;
 
     @Nullable RoutePage page;
 
     /** How many partitions have changed one by one since the page was loaded. */
     int loneChanges;
 
-    private @Nullable Route @Nullable [] @Nullable [] blocks;
+    /** A block of one stream has one route, which stays in the processor's cache. */
+    private @Nullable Route[] ofWholeBlocks = new Route[BLOCKS];
+
+    private @Nullable Route[] @Nullable [] blocks = new Route[BLOCKS][];
 
     @Nullable Route change(int partition) {
-      @Nullable Route[] block = blocks == null ? null : blocks[blockOf(partition)];
-      return block == null ? null : block[partition % BLOCK];
+      @Nullable Route[] block = blocks[blockOf(partition)];
+      return block == null ? ofWholeBlocks[blockOf(partition)] : block[partition % BLOCK];
     }
 
     private static int blockOf(int partition) {
       return partition % RoutePage.PARTITIONS / BLOCK;
     }
 
+    private boolean isNewer(Route route, @Nullable Route held) {
+      return held != null
+          ? route.version() > held.version()
+          : page == null || route.version() > page.version();
+    }
+
     /** Returns whether the route is newer than the one held. */
     boolean learn(int partition, Route route) {
-      Route held = change(partition);
-      if (held != null
-          ? route.version() <= held.version()
-          : page != null && route.version() <= page.version()) {
+      if (!isNewer(route, change(partition))) {
         return false;
       }
-      if (blocks == null) {
-        blocks = new Route[RoutePage.PARTITIONS / BLOCK][];
-      }
-      @Nullable Route[] block = blocks[blockOf(partition)];
+      int at = blockOf(partition);
+      @Nullable Route[] block = blocks[at];
       if (block == null) {
         block = new Route[BLOCK];
-        blocks[blockOf(partition)] = block;
+        Arrays.fill(block, ofWholeBlocks[at]);
+        blocks[at] = block;
       }
       block[partition % BLOCK] = route;
       return true;
     }
 
+    /** The same for any of the block that begins with that partition. */
+    boolean learnBlock(int first, Route route) {
+      int at = blockOf(first);
+      int newer = 0;
+      if (blocks[at] == null) {
+        newer = isNewer(route, ofWholeBlocks[at]) ? BLOCK : 0;
+      } else {
+        for (int partition = first; partition < first + BLOCK; partition++) {
+          newer += learn(partition, route) ? 1 : 0;
+        }
+      }
+      if (newer == BLOCK) {
+        ofWholeBlocks[at] = route;
+        blocks[at] = null;
+      }
+      return newer > 0;
+    }
+
     void load(int number, RoutePage newer) {
-      Shelf before = new Shelf();
-      before.blocks = blocks;
+      @Nullable Route[] wholeBefore = ofWholeBlocks;
+      @Nullable Route[] @Nullable [] before = blocks;
       page = newer;
-      blocks = null;
+      ofWholeBlocks = new Route[BLOCKS];
+      blocks = new Route[BLOCKS][];
       loneChanges = 0;
-      for (int at = 0; before.blocks != null && at < newer.size(); at++) {
-        int partition = number * RoutePage.PARTITIONS + at;
-        Route route = before.change(partition);
-        loneChanges += route != null && learn(partition, route) ? 1 : 0;
+      for (int at = 0; at < BLOCKS; at++) {
+        int first = number * RoutePage.PARTITIONS + at * BLOCK;
+        @Nullable Route[] block = before[at];
+        Route whole = wholeBefore[at];
+        if (block == null && whole != null) {
+          learnBlock(first, whole);
+        }
+        for (int place = 0; block != null && place < BLOCK; place++) {
+          Route route = block[place];
+          loneChanges += route != null && learn(first + place, route) ? 1 : 0;
+        }
       }
     }
   }
@@ -163,8 +195,14 @@ public final class Routes {
     boolean newer = false;
     for (PartitionRanges.Run run : answer.partitions().runs()) {
       int end = Math.min(partitions, run.first() + run.count());
-      for (int partition = run.first(); partition < end; partition++) {
-        newer |= shelves[RoutePage.pageOf(partition)].learn(partition, answer.route());
+      for (int partition = run.first(); partition < end; ) {
+        Shelf shelf = shelves[RoutePage.pageOf(partition)];
+        if (partition % Shelf.BLOCK == 0 && partition + Shelf.BLOCK <= end) {
+          newer |= shelf.learnBlock(partition, answer.route());
+          partition += Shelf.BLOCK;
+        } else {
+          newer |= shelf.learn(partition++, answer.route());
+        }
       }
     }
     if (newer) {
