@@ -248,17 +248,13 @@ final class ClusterUpCommand implements Callable<Integer> {
     }
   }
 
-  /**
-   * What the keys of a partition share, each partition would have again. And messages go in one
-   * batch for each pair of partitions, so among thousands each goes alone.
-   */
+  /** What the keys of a partition share, each partition would have again. */
   private int usualPartitions(Launch first, int nodeCount) {
     Schema service = first.serviceOptions().bind().description();
     boolean areCheap =
         first.store() == StoreKind.DISK
             && Tuning.wantsStreams(launch.tuning.settings())
-            && service.hasOnlyRowsOfKeys()
-            && !service.hasOutbox();
+            && service.hasOnlyRowsOfKeys();
     return Math.max(areCheap ? PARTITIONS_IN_STREAMS : 0, PARTITIONS_PER_NODE * nodeCount);
   }
 

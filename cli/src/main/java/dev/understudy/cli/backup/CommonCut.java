@@ -1,11 +1,11 @@
 package dev.understudy.cli.backup;
 
-import dev.understudy.state.machine.Unbundle;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.machine.Deliver;
 import dev.understudy.state.machine.Settle;
 import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.state.machine.Unbundle;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

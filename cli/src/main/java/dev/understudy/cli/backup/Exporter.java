@@ -158,7 +158,8 @@ public final class Exporter {
       case TIMERS ->
           List.of(CallLine.of(partitions.schema, partition, group, key, TimerRow.decode(value)));
       case OUTBOX ->
-          OutboxTable.parcelsIn(key, value).stream().flatMap(parcel -> parcel.messages().stream())
+          OutboxTable.parcelsIn(key, value).stream()
+              .flatMap(parcel -> parcel.messages().stream())
               .map(message -> CallLine.of(partitions.schema, partition, message))
               .toList();
       case SAVED_STATE -> {

@@ -1,12 +1,12 @@
 package dev.understudy.cli.backup;
 
-import dev.understudy.state.mail.OutboxTable;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.schema.UpgradeRules;
 import dev.understudy.state.ids.Restoration.Stage;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.RestoreStep.Standing;
+import dev.understudy.state.mail.OutboxTable;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -89,7 +89,10 @@ public final class Restorer {
     List<ArchiveCut> cuts = rows.check(requestIds::count);
     requestIds.requireRoom(partitions.count / cuts.size());
     if (partitions.featureLevel < Levels.THIRD && partitions.schema.hasOutbox()) {
-      sweep.run("checking the messages", atOnce, at -> rows.read(at, cuts, Restorer::refuseBundle).length);
+      sweep.run(
+          "checking the messages",
+          atOnce,
+          at -> rows.read(at, cuts, Restorer::refuseBundle).length);
     }
     return cuts;
   }
@@ -176,14 +179,17 @@ public final class Restorer {
     if (standing.stage() != Stage.LOADING) {
       return standing.steps() - 1;
     }
-    AtomicReference<CompletableFuture<Boolean>> previous = new AtomicReference<>(CompletableFuture.completedFuture(true));
+    AtomicReference<CompletableFuture<Boolean>> previous =
+        new AtomicReference<>(CompletableFuture.completedFuture(true));
     Steps steps =
         new Steps(
             id,
             (step, bytes) -> {
               if (step.number() >= standing.steps()) {
                 previous.get().join();
- previous.set(underWay.send(partition, step, bytes, after -> requireTaken(partition, step, after)));
+                previous.set(
+                    underWay.send(
+                        partition, step, bytes, after -> requireTaken(partition, step, after)));
               }
               sweep.moved(bytes);
             });

@@ -30,8 +30,8 @@ final class StepsUnderWay {
   }
 
   /**
-   * Returns what is completed once the step has ended. Later calls throw if it has failed, or if the
-   * check has thrown.
+   * Returns what is completed once the step has ended. Later calls throw if it has failed, or if
+   * the check has thrown.
    */
   CompletableFuture<Boolean> send(
       int partition, RestoreStep step, int bytes, Consumer<Standing> check) {

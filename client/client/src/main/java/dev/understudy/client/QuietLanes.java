@@ -3,9 +3,9 @@ package dev.understudy.client;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The lanes to which nothing has happened but that their one call was sent, in that order. With many
- * partitions nearly every call has such a lane, and is answered in time. It then leaves an empty
- * place here, and no tick ever touches it.
+ * The lanes to which nothing has happened but that their one call was sent, in that order. With
+ * many partitions nearly every call has such a lane, and is answered in time. It then leaves an
+ * empty place here, and no tick ever touches it.
  */
 final class QuietLanes {
   static final int NOWHERE = -1;

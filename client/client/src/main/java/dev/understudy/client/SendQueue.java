@@ -65,7 +65,8 @@ final class SendQueue {
 
   /** Whether a call may leave at once, since all that wait will leave in this turn too. */
   boolean tryTakeAtOnce(long now) {
-    boolean hasRoom = !hasBacklog && movingCalls + queuedCalls < window.calls() && !giveUps.areLasting(now);
+    boolean hasRoom =
+        !hasBacklog && movingCalls + queuedCalls < window.calls() && !giveUps.areLasting(now);
     inUse = hasRoom ? movingCalls + 1 : inUse;
     return hasRoom;
   }

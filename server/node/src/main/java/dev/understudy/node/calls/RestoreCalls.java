@@ -7,31 +7,10 @@ import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
-import dev.understudy.protocol.wire.Levels;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.consumers.GroupCommand;
-import dev.understudy.state.machine.AskStation;
-import dev.understudy.state.machine.CheckStates;
-import dev.understudy.state.machine.EraseKey;
-import dev.understudy.state.machine.ListFailed;
-import dev.understudy.state.machine.ListImports;
-import dev.understudy.state.machine.ListJobFailures;
-import dev.understudy.state.machine.ListPutOff;
-import dev.understudy.state.machine.MarkJob;
-import dev.understudy.state.machine.NoteImports;
-import dev.understudy.state.machine.ReadJob;
-import dev.understudy.state.machine.ReadKey;
-import dev.understudy.state.machine.ReadLines;
-import dev.understudy.state.machine.ResolveFailed;
-import dev.understudy.state.machine.RestoreStep;
-import dev.understudy.state.machine.ResumeTimers;
-import dev.understudy.state.machine.RunLine;
 import dev.understudy.state.machine.SystemCommand;
-import dev.understudy.state.machine.Transition;
-import dev.understudy.state.machine.TryLoad;
-import dev.understudy.state.machine.Visit;
-import dev.understudy.state.machine.VisitIfThere;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -78,13 +57,16 @@ public final class RestoreCalls implements Channel.Handler<CallMessage>, Caller 
     }
     try {
       SystemCommand asked = SystemCommand.in(command, 0, command.length);
-      int level = asked == null ? SystemCommand.NO_LEVEL : asked.operatorsLevel(request instanceof CallMessage.WriteRequest);
- if (level == SystemCommand.NO_LEVEL) {
+      int level =
+          asked == null
+              ? SystemCommand.NO_LEVEL
+              : asked.operatorsLevel(request instanceof CallMessage.WriteRequest);
+      if (level == SystemCommand.NO_LEVEL) {
         return "this is not a step of a restore, nor another command for operators";
       } else if (command.length > Write.MAX_COMMAND_BYTES) {
         return "the step is too long";
       } else if (!calls.hasLevel(level)) {
- return "this waits for feature level " + level + ", which the cluster has not enabled";
+        return "this waits for feature level " + level + ", which the cluster has not enabled";
       }
       byte[] call = Objects.requireNonNull(asked).call();
       return call == null ? null : calls.objectionToWrite(call, request.partition());

@@ -10,8 +10,8 @@ import java.util.Map;
 import org.agrona.collections.IntHashSet;
 
 /**
- * The {@link Bundle}s that a partition has stored in this term, until an entry has opened them. That
- * is due once all their parcels are taken, or one is late or must be read from the store.
+ * The {@link Bundle}s that a partition has stored in this term, until an entry has opened them.
+ * That is due once all their parcels are taken, or one is late or must be read from the store.
  */
 final class Bundles {
   /** Longer than a failover. Until then a backlog does not count the parcel. */

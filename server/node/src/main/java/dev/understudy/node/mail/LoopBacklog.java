@@ -77,7 +77,8 @@ final class LoopBacklog {
       byTarget.forEachInt(
           (target, sum) -> {
             if (sum.weightBytes > boundBytes / partitions) {
-              full.put(target, new Backlog(target, partitions, 0, sum.weightBytes, sum.movedMillis));
+              full.put(
+                  target, new Backlog(target, partitions, 0, sum.weightBytes, sum.movedMillis));
             }
           });
       blockedKeys.setFullTargets(full);

@@ -77,8 +77,8 @@ public sealed interface MailMessage {
 
   Codec<MailMessage> CODEC =
       new Family<MailMessage>()
-          .with(0, Batch.class)
-          .with(1, Receipt.class)
+          .with(0, Batch.class, BatchCodecs::encodeBatch, BatchCodecs::decodeBatch)
+          .with(1, Receipt.class, BatchCodecs::encodeReceipt, BatchCodecs::decodeReceipt)
           .with(2, Probe.class)
           .with(3, Whereabouts.class)
           .with(4, Passed.class)

@@ -1,9 +1,5 @@
 package dev.understudy.node.mail;
 
-import java.util.Objects;
-import dev.understudy.state.mail.Bundle;
-import dev.understudy.state.machine.ListParcels;
-import dev.understudy.state.machine.Unbundle;
 import dev.understudy.env.Slots;
 import dev.understudy.env.Timer;
 import dev.understudy.node.replica.due.PrimaryTerm;
@@ -12,11 +8,14 @@ import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.state.machine.ListBacklogs;
+import dev.understudy.state.machine.ListParcels;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.Settle;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.machine.Transition;
+import dev.understudy.state.machine.Unbundle;
 import dev.understudy.state.mail.Backlog;
+import dev.understudy.state.mail.Bundle;
 import dev.understudy.state.mail.OutboxTable;
 import dev.understudy.state.mail.Parcel;
 import dev.understudy.state.mail.Stamp;
@@ -24,6 +23,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +56,9 @@ final class MailSender implements OutboxTable.Watcher {
   private long runningMillis;
   private @Nullable Timer settling;
 
-  /** Null once every backlog from before this term has its stream, and no bundle from then is left. */
+  /**
+   * Null once every backlog from before this term has its stream, and no bundle from then is left.
+   */
   private @Nullable Survey survey = new Survey();
 
   private boolean hasEnded;
@@ -292,7 +294,10 @@ final class MailSender implements OutboxTable.Watcher {
     }
   }
 
-  /** Finds the targets for which the outbox held something when the term began, and opens the bundles from then. */
+  /**
+   * Finds the targets for which the outbox held something when the term began, and opens the
+   * bundles from then.
+   */
   private final class Survey {
     private boolean hasStarted;
     private int nextTarget;

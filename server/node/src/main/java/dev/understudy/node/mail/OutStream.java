@@ -1,15 +1,15 @@
 package dev.understudy.node.mail;
 
-import org.jspecify.annotations.Nullable;
-import dev.understudy.state.mail.Backlog;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.state.machine.ListParcels;
+import dev.understudy.state.mail.Backlog;
 import dev.understudy.state.mail.Parcel;
 import dev.understudy.state.mail.Stamp;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parcels from one partition to another that are not known to be taken. One batch is under way
@@ -264,7 +264,8 @@ final class OutStream {
     }
   }
 
-  private void onTaken(Stamp parcel, int bytes, Bundles.@Nullable Slice slice, MailMessage.Receipt receipt) {
+  private void onTaken(
+      Stamp parcel, int bytes, Bundles.@Nullable Slice slice, MailMessage.Receipt receipt) {
     taken = parcel;
     waits = 0;
     refusedNanos = 0;
@@ -306,7 +307,10 @@ final class OutStream {
     if (office.isHalfFull()) {
       held.stream()
           .limit(MOST_UNLOADED)
-          .forEach(each -> unloaded.add(new Unloaded(each.parcel.stamp(), each.parcel.value().length, each.slice)));
+          .forEach(
+              each ->
+                  unloaded.add(
+                      new Unloaded(each.parcel.stamp(), each.parcel.value().length, each.slice)));
       letGo();
       isBehind = true;
     }

@@ -1,8 +1,8 @@
 package dev.understudy.state.calls;
 
-import dev.understudy.protocol.wire.Levels;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Partitioning;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.rows.KeptMessage;
 import dev.understudy.service.rows.SystemRows;
 import dev.understudy.state.mail.Backlog;

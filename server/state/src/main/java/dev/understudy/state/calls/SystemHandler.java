@@ -1,6 +1,5 @@
 package dev.understudy.state.calls;
 
-import dev.understudy.state.machine.Unbundle;
 import dev.understudy.protocol.Effect;
 import dev.understudy.service.rows.KeyedStore;
 import dev.understudy.service.rows.SystemRows;
@@ -42,6 +41,7 @@ import dev.understudy.state.machine.Settle;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.machine.Transition;
 import dev.understudy.state.machine.TryLoad;
+import dev.understudy.state.machine.Unbundle;
 import dev.understudy.state.machine.Visit;
 import dev.understudy.state.machine.VisitIfThere;
 import java.util.function.BiFunction;

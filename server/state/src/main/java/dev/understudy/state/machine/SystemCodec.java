@@ -12,8 +12,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link SystemCommand} in bytes: four zeros, four letters for its kind, and its record. The table
- * also says which kinds an operator may send.
+ * A {@link SystemCommand} in bytes: four zeros, four letters for its kind, and its record. The
+ * table also says which kinds an operator may send.
  */
 final class SystemCodec {
   private static final List<Kind<?>> KINDS =
@@ -61,7 +61,8 @@ final class SystemCodec {
           kind("PRP1", Transition.PromotePaused.class).operatorsWrite(Levels.FIRST),
           kind("SEA1", Transition.Seal.class).operatorsWrite(Levels.FIRST));
 
-  private record Kind<T extends SystemCommand>(long mark, Class<T> type, Codec<T> codec, int readLevel, int writeLevel) {
+  private record Kind<T extends SystemCommand>(
+      long mark, Class<T> type, Codec<T> codec, int readLevel, int writeLevel) {
     Kind<T> operatorsRead() {
       return new Kind<>(mark, type, codec, Levels.FIRST, writeLevel);
     }
@@ -86,7 +87,8 @@ final class SystemCodec {
   private static <T extends SystemCommand> Kind<T> kind(
       String letters, Class<T> type, Codec<T> codec) {
     long mark = new Decoder(letters.getBytes(StandardCharsets.US_ASCII)).getInt();
-    return new Kind<>(mark << Integer.SIZE, type, codec, SystemCommand.NO_LEVEL, SystemCommand.NO_LEVEL);
+    return new Kind<>(
+        mark << Integer.SIZE, type, codec, SystemCommand.NO_LEVEL, SystemCommand.NO_LEVEL);
   }
 
   static boolean isIn(byte[] bytes, int offset, int length) {

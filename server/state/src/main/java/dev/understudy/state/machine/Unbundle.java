@@ -8,8 +8,8 @@ import java.util.List;
 import org.agrona.collections.IntHashSet;
 
 /**
- * Removes {@link Bundle}s from the outbox. Those of their parcels that it does not name as taken get
- * rows of their own.
+ * Removes {@link Bundle}s from the outbox. Those of their parcels that it does not name as taken
+ * get rows of their own.
  */
 public record Unbundle(List<Opened> bundles) implements SystemCommand {
   /** One bundle, which may be gone already. */

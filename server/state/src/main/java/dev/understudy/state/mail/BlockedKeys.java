@@ -1,16 +1,17 @@
 package dev.understudy.state.mail;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
 import dev.understudy.protocol.wire.Checksums;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys to which a loop sends nothing new for now, since their messages end up in a jam: a full
- * backlog that stands still, on a disk that is short of space. The same holds for all keys of a partition for which the loop as a whole has too much waiting. Only the loop changes it.
+ * backlog that stands still, on a disk that is short of space. The same holds for all keys of a
+ * partition for which the loop as a whole has too much waiting. Only the loop changes it.
  */
 public final class BlockedKeys {
   private final long limitBytes;

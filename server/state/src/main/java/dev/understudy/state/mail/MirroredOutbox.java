@@ -119,7 +119,8 @@ public final class MirroredOutbox {
     OutboxTable outbox = new OutboxTable(rows);
     BiConsumer<byte[], byte[]> inherit =
         (key, value) ->
-            OutboxTable.parcelsIn(key, value).forEach(each -> outbox.inherit(each, partition, partitions, wallMillis));
+            OutboxTable.parcelsIn(key, value)
+                .forEach(each -> outbox.inherit(each, partition, partitions, wallMillis));
     BiConsumer<byte[], byte[]> inheritAll =
         (step, kept) -> {
           for (Decoder in = new Decoder(kept); in.remaining() > 0; ) {

@@ -1,6 +1,5 @@
 package dev.understudy.state.mail;
 
-import java.util.function.IntPredicate;
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Partitioning;
@@ -15,10 +14,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** A partition's unsettled {@link Parcel}s, by target and stamp, with each target's backlog. Recent ones may be in {@link Bundle}s. */
+/**
+ * A partition's unsettled {@link Parcel}s, by target and stamp, with each target's backlog. Recent
+ * ones may be in {@link Bundle}s.
+ */
 public final class OutboxTable {
   private static final byte[] PARCELS = SystemGroups.ofPartition(SystemGroups.Space.OUTBOX);
   private static final byte[] BACKLOGS = SystemGroups.ofPartition(SystemGroups.Space.BACKLOGS);
@@ -91,7 +94,11 @@ public final class OutboxTable {
    * @param bundledBytes it makes bundles while those that are there take less
    */
   public @Nullable Backlog addUnlessFull(
-      Entry write, List<Parcel.Message> sent, int partitions, Predicate<Backlog> isFull, long bundledBytes) {
+      Entry write,
+      List<Parcel.Message> sent,
+      int partitions,
+      Predicate<Backlog> isFull,
+      long bundledBytes) {
     Map<Integer, List<Parcel.Message>> byTarget = new TreeMap<>();
     for (Parcel.Message each : sent) {
       int target = Partitioning.partitionOf(each.to(), 0, each.to().length, partitions);
@@ -203,8 +210,7 @@ public final class OutboxTable {
       if (parcels.get(keyOf(targets[start], parcel.stamp().plus(start))) != null) {
         continue;
       }
-      Backlog before =
-backlogOf(targets[start], partitions, wallMillis);
+      Backlog before = backlogOf(targets[start], partitions, wallMillis);
       put(add(before, parcel.stamp().plus(start), messages.subList(start, end)));
     }
   }
@@ -226,7 +232,10 @@ backlogOf(targets[start], partitions, wallMillis);
     put(left.movedAt(wallMillis));
   }
 
-  /** Shows a target's parcels after a stamp, in order, until the visitor says no. Those in bundles are left out. For {@link Bundle#TARGET} it shows the bundles' rows. */
+  /**
+   * Shows a target's parcels after a stamp, in order, until the visitor says no. Those in bundles
+   * are left out. For {@link Bundle#TARGET} it shows the bundles' rows.
+   */
   public void visitAfter(int target, Stamp passed, Predicate<Parcel> visitor) {
     parcels.ascend(
         keyOf(target, passed.plus(1)),

@@ -40,7 +40,8 @@ public final class Division implements ChangesSinceSave.RowTaker {
       isTaken = portion.takesFrom(group) && space != SystemGroups.Space.BACKLOGS;
     }
     if (space == SystemGroups.Space.OUTBOX) {
-      OutboxTable.parcelsIn(key, value).forEach(each -> portion.takeParcel(each, this::derivedRows));
+      OutboxTable.parcelsIn(key, value)
+          .forEach(each -> portion.takeParcel(each, this::derivedRows));
     } else if (space == SystemGroups.Space.RECEIVED) {
       portion.marksFor(key).forEach(mark -> taker.accept(group, mark, value));
     } else if (isTaken && portion.takes(group, key)) {

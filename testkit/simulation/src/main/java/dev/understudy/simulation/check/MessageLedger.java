@@ -1,14 +1,14 @@
 package dev.understudy.simulation.check;
 
-import dev.understudy.protocol.Write;
-import dev.understudy.state.machine.Unbundle;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Partitioning;
+import dev.understudy.protocol.Write;
 import dev.understudy.service.rows.KeptMessage;
 import dev.understudy.service.rows.SystemGroups;
 import dev.understudy.state.machine.Deliver;
 import dev.understudy.state.machine.Fire;
 import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.state.machine.Unbundle;
 import dev.understudy.state.mail.Backlog;
 import dev.understudy.state.mail.OutboxTable;
 import dev.understudy.state.mail.Parcel;

@@ -3,9 +3,11 @@ package dev.understudy.node.replica.due;
 import dev.understudy.node.replica.LedPartition;
 import dev.understudy.node.replica.protocol.Primary;
 import dev.understudy.node.replica.protocol.ReadRight;
+import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.state.PartitionState;
 import dev.understudy.state.machine.SystemCommand;
+import java.util.ArrayList;
 import java.util.List;
 
 /** One term of a partition on its primary, as {@link SystemWork} may use it. */
@@ -77,10 +79,13 @@ public final class PrimaryTerm {
 
   /** Those of the partition's members. */
   public List<Integer> machines() {
-    return primary.replica.config().members().stream()
-        .filter(member -> !member.isLogKeeper())
-        .map(member -> NodeIds.machine(member.node()))
-        .toList();
+    List<Integer> machines = new ArrayList<>(3);
+    for (Member member : primary.replica.config().members()) {
+      if (!member.isLogKeeper()) {
+        machines.add(NodeIds.machine(member.node()));
+      }
+    }
+    return machines;
   }
 
   /** A message counts as a waiting write, whether or not it can be logged. */
