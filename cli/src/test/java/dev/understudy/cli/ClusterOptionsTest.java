@@ -61,6 +61,13 @@ class ClusterOptionsTest {
   }
 
   @Test
+  void anEmptyJvmOptionIsNoArgumentOfTheProcesses() throws Exception {
+    cluster.up("--jvm=");
+
+    assertEquals(List.of(), ClusterFile.read(cluster.directory).launch().jvm());
+  }
+
+  @Test
   void optionsAreRememberedAlsoWhenNothingIsStartedOrWaitedFor() throws Exception {
     cluster.up();
     cluster.starting("--set=lease=400ms", "--timeout=0").exits(0);

@@ -65,7 +65,8 @@ public final class LaunchOptions {
   @Option(
       names = "--jvm",
       paramLabel = "OPTION",
-      description = "A JVM option for every process, as in --jvm=-Xmx2g.")
+      description =
+          "A JVM option for every process, as in --jvm=-Xmx2g. An empty one drops those given earlier.")
   public List<String> jvm = new ArrayList<>();
 
   @Option(
@@ -114,7 +115,7 @@ public final class LaunchOptions {
                 recordMb, record ? ServerOptions.DEFAULT_RECORD_MB : earlier.recordMb()),
             0,
             1_000_000),
-        orElse(jvm, earlier.jvm()),
+        orElse(jvm, earlier.jvm()).stream().filter(option -> !option.isBlank()).toList(),
         service.over(earlier.service()),
         orElse(security.arguments(), earlier.security()),
         orElse(tuning.arguments(), earlier.tuning()));
