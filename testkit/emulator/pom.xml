@@ -12,5 +12,6 @@
 
   <dependencies>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-env</artifactId></dependency>
+    <dependency><groupId>com.github.luben</groupId><artifactId>zstd-jni</artifactId></dependency>
   </dependencies>
 </project>

@@ -6,8 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdException;
+import dev.understudy.emulator.Remains;
 import dev.understudy.process.support.Waiting;
 import java.io.File;
 import java.io.IOException;
@@ -15,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -28,8 +26,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the recipe of docs/erasure.md on real processes, and searches their files afterwards. */
 class EraseTest {
-  private static final String ZSTD_MAGIC =
-      new String(new byte[] {0x28, (byte) 0xB5, 0x2F, (byte) 0xFD}, ISO_8859_1);
   private static final String SECRET = "what ann has told nobody";
 
   private static final String SOURCE =
@@ -85,22 +81,6 @@ class EraseTest {
     return run(all.toArray());
   }
 
-  /** Also within any frame of zstd. */
-  private static boolean holdsSecret(byte[] bytes) {
-    String text = new String(bytes, ISO_8859_1);
-    boolean holds = text.contains(SECRET);
-    for (int at = text.indexOf(ZSTD_MAGIC); at >= 0; at = text.indexOf(ZSTD_MAGIC, at + 1)) {
-      try {
-        int length = (int) Zstd.findFrameCompressedSize(bytes, at);
-        holds |= holdsSecret(Zstd.decompress(Arrays.copyOfRange(bytes, at, at + length)));
-      } catch (ZstdException cutShort) {
-        // Its file is still being written, so it might hold anything.
-        holds = true;
-      }
-    }
-    return holds;
-  }
-
   /** Files come and go meanwhile. */
   private static List<String> holders(File place) throws IOException {
     List<String> found = new ArrayList<>();
@@ -108,7 +88,8 @@ class EraseTest {
       try {
         if (file.isDirectory()) {
           found.addAll(holders(file));
-        } else if (holdsSecret(Files.readAllBytes(file.toPath()))) {
+        } else if (Remains.of(SECRET.getBytes(ISO_8859_1), Files.readAllBytes(file.toPath()))
+            != Remains.NONE) {
           found.add(file.toString());
         }
       } catch (NoSuchFileException deleted) {

@@ -1,7 +1,6 @@
 package dev.understudy.simulation;
 
 import static dev.understudy.simulation.TestConsumer.GROUP;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -24,6 +23,7 @@ import dev.understudy.api.Write;
 import dev.understudy.client.Client;
 import dev.understudy.client.RequestId;
 import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.Remains;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.service.BoundService;
@@ -41,6 +41,7 @@ import dev.understudy.state.machine.ReadKey;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -508,10 +509,46 @@ class ErasureTest {
   }
 
   private static boolean isOnADisk(Story story, String text) {
+    return remainsOf(story, text).isFound();
+  }
+
+  private static Remains remainsOf(Story story, String text) {
     return story.nodes().stream()
-        .map(Machine::drive)
-        .flatMap(drive -> drive.list().keySet().stream().map(drive::read))
-        .anyMatch(bytes -> new String(bytes, ISO_8859_1).contains(text));
+        .map(node -> Remains.of(text.getBytes(UTF_8), node.drive()))
+        .max(Comparator.naturalOrder())
+        .orElseThrow();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void deletedBytesLeaveCompressedBlocksToo(int streams) {
+    String secret = "a secret, ".repeat(20);
+    try (Story story =
+        new Story(
+            1,
+            "fleet.partitions",
+            1 + streams,
+            "settings.streams",
+            streams,
+            "settings.store",
+            "disk",
+            "settings.store_cache",
+            "512KB",
+            "settings.log_age",
+            "20s")) {
+      for (int user = 0; user < 100; user++) {
+        story.client.send("append", "u" + user, "kept for long, ".repeat(2000)).result();
+      }
+      writeFor(story, 20, 1);
+      story.client.send("append", "gone", secret.repeat(20)).result();
+      writeFor(story, 40, 1);
+      assertEquals(Remains.COMPRESSED, remainsOf(story, secret));
+
+      story.client.send("delete", "gone", 1L).result();
+      writeFor(story, 20, 1);
+
+      assertFalse(isOnADisk(story, secret));
+    }
   }
 
   @Test

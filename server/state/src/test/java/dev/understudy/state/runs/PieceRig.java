@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.Rows;
 import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.Remains;
 import dev.understudy.emulator.World;
 import dev.understudy.env.Work;
 import dev.understudy.protocol.Entry;
@@ -120,11 +121,7 @@ final class PieceRig implements Host.Events {
   }
 
   boolean isOnDisk(byte[] bytes) {
-    String text = new String(bytes, StandardCharsets.ISO_8859_1);
-    return machine.drive().list().keySet().stream()
-        .anyMatch(
-            name ->
-                new String(machine.drive().read(name), StandardCharsets.ISO_8859_1).contains(text));
+    return Remains.of(bytes, machine.drive()).isFound();
   }
 
   <T> T await(Consumer<Consumer<T>> call) {

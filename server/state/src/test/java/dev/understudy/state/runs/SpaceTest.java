@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.Rows;
 import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.Remains;
 import dev.understudy.emulator.World;
 import dev.understudy.env.Disk.Lane;
 import dev.understudy.env.Work;
@@ -228,9 +229,7 @@ class SpaceTest implements Host.Events {
   }
 
   private boolean isSecretOnDisk() {
-    return machine.drive().list().keySet().stream()
-        .map(name -> new String(machine.drive().read(name), StandardCharsets.ISO_8859_1))
-        .anyMatch(contents -> contents.contains("secret"));
+    return Remains.of("secret".getBytes(StandardCharsets.UTF_8), machine.drive()).isFound();
   }
 
   @Test
