@@ -7,7 +7,7 @@ Figures of 90807a49 marked *earlier* come from a survey of that release, and wer
 | Aim | Outlook |
 |---|---|
 | A cold key delays only itself | Designed. Two reads a page hold only for a key that lies in one run. |
-| An absence costs at most twice what changed | Designed, within the deadline for erasing. No model has checked it. |
+| An absence costs at most twice what changed | [Built](differences.md), within the deadline for erasing. |
 | Under 8 bytes written for one at 30 TB | **Missed by every design that was modelled.** The chosen one gives 12.6, against 18.0 today. |
 | Half the bytes, for under 5% of the processor | About met: 0.43 to 0.54 measured, and 3.6% estimated |
 
@@ -59,6 +59,8 @@ The directories' inner blocks stay in memory, at about 40 MB for 25 million keys
 A client's floor in `RequestIds` passes only writes whose outcomes it has, so a later write does not hide a parked one. Ids are checked for the last run, since the horizon may have moved. The emulator needs a rule for each key's order, and planted bugs for rules 1, 3 and 5.
 
 ## 2. An absence costs what changed
+
+This [is built](differences.md), with a floor between tiers in place of stamps on rows.
 
 **The problem.** At 28,000 writes/s, eight logs of 1 GiB last 15 minutes, and a zone is waited for an hour. Beyond the log, 5 MB of changes cost a copy of 606 MB (earlier).
 

@@ -39,7 +39,8 @@ final class Main {
     for (Enum<?>[] rules :
         List.of(
             PartitionRules.Rule.values(), GroupRules.Rule.values(), RebuildRules.Rule.values(),
-            ImageRules.Rule.values(), RecoverRules.Rule.values(), KeeperRules.Rule.values(), StreamRules.Rule.values())) {
+            ImageRules.Rule.values(), RecoverRules.Rule.values(), KeeperRules.Rule.values(), StreamRules.Rule.values(),
+            AbsenceRules.Rule.values())) {
       for (Enum<?> rule : rules) {
         if (lines.stream().noneMatch(line -> line.endsWith("without=" + rule))) {
           problems.add("No search goes without " + rule);
@@ -111,6 +112,9 @@ final class Main {
                   faults == Model.ANY ? 1 : faults,
                   StreamBounds.plan(settings.remove("plan"))),
               rules(StreamRules.Rule.class, settings));
+      case "absence" ->
+          new AbsenceRules(
+              writes, faults == Model.ANY ? 1 : faults, rules(AbsenceRules.Rule.class, settings));
       case "keeper" -> new KeeperRules(writes, faults, rules(KeeperRules.Rule.class, settings));
       default -> throw new IllegalArgumentException("No model is named " + name);
     };

@@ -175,7 +175,8 @@ public final class NodeRole implements ProcessRole, Observer {
             stats.syncNanos() / 1e9)
         .gauge("node_copies_running", "Full copies being received.", stats.copies())
         .counter("node_copies", "Full copies received.", copies)
-        .counter("node_copied_bytes", "Size of the full copies received.", copiedBytes);
+        .counter(
+            "node_copied_bytes", "Size of the full copies and differences received.", copiedBytes);
     measureLaterCalls(metrics);
     Standby standby = node.standby();
     if (standby.following() > 0) {

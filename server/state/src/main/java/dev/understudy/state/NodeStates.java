@@ -66,7 +66,7 @@ public final class NodeStates implements NodeState {
   private final Modes modes = new Modes();
   private volatile Role role = Role.UNKNOWN;
   private final BlockedKeys blockedKeys;
-  private final Switchboard switchboard;
+  final Switchboard switchboard;
   private final Holdbacks holdbacks = new Holdbacks();
 
   /** Null with the memory store. */
@@ -625,6 +625,28 @@ public final class NodeStates implements NodeState {
     public byte @Nullable [] wantedPart(int partition) {
       PartitionRepair repair = partition(partition).partitionRepair();
       return repair == null ? null : repair.wantedPart();
+    }
+
+    @Override
+    public @Nullable Held held(int partition) {
+      return partition(partition).differences().held();
+    }
+
+    @Override
+    public boolean keepsChangesFor(int partition, long minIndex, Held held) {
+      PartitionHandle handle = partitions.get(partition);
+      return handle != null && handle.differences().areKeptFor(minIndex, held);
+    }
+
+    @Override
+    public void exportDifference(
+        int partition, long minIndex, Held held, Consumer<@Nullable Export> then) {
+      partition(partition).differences().export(minIndex, held, then);
+    }
+
+    @Override
+    public @Nullable Import startDifference(int partition, long index, long term, long baseIndex) {
+      return partition(partition).differences().startImport(new Position(index, term), baseIndex);
     }
 
     @Override

@@ -13,6 +13,7 @@ import dev.understudy.state.engine.HeapConverter.Converting;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.runs.RunState;
+import dev.understudy.state.runs.ShardedState;
 import dev.understudy.state.streams.PartitionRepair;
 import dev.understudy.state.streams.StreamState;
 import java.util.List;
@@ -53,6 +54,9 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
   private long checkpointBytes;
   private long lastCallIndex;
   private @Nullable Stop foreignCall;
+
+  /** Null until it first gives or takes one, or may have to. */
+  private @Nullable Differences differences;
 
   PartitionHandle(NodeStates node, int partition, @Nullable Position durable) {
     this.node = node;
@@ -140,6 +144,9 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
     } else if (!node.usesStore && HeapConverter.isNeededFor(entry)) {
       live = unconverted(live());
     }
+    if (differences != null) {
+      differences.onApplied(entry.index(), entry.term());
+    }
     live().apply(entry, answer);
     if (entry.write() == null) {
       saveCalls();
@@ -148,6 +155,9 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
 
   @Override
   public void apply(Entries run) {
+    if (differences != null) {
+      differences.onApplied(run.lastIndex(), run.term());
+    }
     live().apply(run);
   }
 
@@ -261,6 +271,47 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
     }
     giveWayToCopy();
     node.copies.receive(partition, minIndex, sources, urgent, () -> node.onReady(partition));
+  }
+
+  Differences differences() {
+    differences = differences == null ? new Differences(node, this) : differences;
+    return differences;
+  }
+
+  @Override
+  public void keepChanges() {
+    differences().keep();
+  }
+
+  @Override
+  public void stopKeepingChanges() {
+    if (differences != null) {
+      differences.end();
+      differences = null;
+    }
+  }
+
+  /** Null unless it is a sound state of the disk store, though it may be shelved. */
+  @Nullable ShardedState soundState() {
+    return durable != null
+            && foreignCall == null
+            && live() instanceof ShardedState state
+            && state.stop() == null
+        ? state
+        : null;
+  }
+
+  /** The last entry of which it may hold anything, or null if its log cannot tell the term. */
+  @Nullable Position furthest() {
+    Position ahead = node.engine.ahead(partition);
+    long index = furthestIndex();
+    if (ahead != null || index == Objects.requireNonNull(durable).index()) {
+      return ahead == null ? durable : ahead;
+    }
+    PartitionLog log = ownLog();
+    return durable.isIn(log) && index <= log.lastIndex()
+        ? new Position(index, log.termAt(index))
+        : null;
   }
 
   @Override
@@ -387,6 +438,7 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
 
   @Override
   public void recover() {
+    stopKeepingChanges();
     node.copies.cancel(partition);
     endPartitionRepair();
     if (shelved) {
@@ -473,6 +525,7 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
 
   /** Its partitions have passed to other numbers, so it is only a remnant from now on. */
   void onEnded() {
+    stopKeepingChanges();
     if (shelved && recoverableEnd() != null) {
       recover();
     }
@@ -520,6 +573,7 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
 
   /** Another stream has taken its partitions, but for any that are in that state. */
   void passOn(@Nullable LiveState remainder) {
+    stopKeepingChanges();
     if (remainder == null) {
       live = null;
       durable = null;
@@ -532,6 +586,7 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
 
   /** It has that state from its parents, whose logs make it durable. */
   void begin(LiveState inherited, Position base) {
+    stopKeepingChanges();
     live = inherited;
     durable = base;
   }
@@ -591,7 +646,7 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
   }
 
   /** The log that goes on from the state. */
-  private PartitionLog ownLog() {
+  PartitionLog ownLog() {
     PartitionLog old = shelved ? node.log.shelved(partition) : null;
     return old == null ? node.log.partition(partition) : old;
   }
@@ -627,6 +682,7 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
   }
 
   private void close() {
+    stopKeepingChanges();
     LiveState ended = live;
     live = null;
     lastCallIndex = 0;

@@ -84,6 +84,15 @@ public interface ReplicatedState {
    */
   void copy(long minIndex, Supplier<List<Address>> sources, boolean urgent);
 
+  /**
+   * Keeps what changes from now on apart, unless it does so already. A replica that is absent can
+   * then get that in place of a full copy.
+   */
+  default void keepChanges() {}
+
+  /** Nobody is absent any more. */
+  default void stopKeepingChanges() {}
+
   /** Whether its sources have long been refusing that copy, and it is between two attempts. */
   boolean isCopyRefused();
 

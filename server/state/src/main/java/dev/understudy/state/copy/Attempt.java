@@ -22,6 +22,7 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
   private Timer ticker;
   private CopyMessage.@Nullable Offer offer;
   private @Nullable Assembler assembler;
+  private boolean wantsDifference;
   private boolean greeted;
   private boolean queued;
   private boolean allArrived;
@@ -47,9 +48,16 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
     if (part != null) {
       return new CopyMessage.FetchPart(transfer.partition, transfer.minIndex, part);
     }
-    return bundle.isEmpty()
-        ? new CopyMessage.Fetch(transfer.partition, transfer.minIndex, transfer.urgent)
-        : new CopyMessage.FetchBundle(bundle);
+    if (!bundle.isEmpty()) {
+      return new CopyMessage.FetchBundle(bundle);
+    }
+    var fetch = new CopyMessage.Fetch(transfer.partition, transfer.minIndex, transfer.urgent);
+    Snapshots.Held held =
+        transfer.withoutDifference.contains(source)
+            ? null
+            : copies.snapshots.held(transfer.partition);
+    wantsDifference = held != null;
+    return held == null ? fetch : new CopyMessage.FetchDifference(fetch, held);
   }
 
   /** Whether the state that is on its way is known to be older than an index. */
@@ -75,16 +83,13 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
       transfer.onRefused();
       onFailed(refused.reason());
     } else if (message instanceof CopyMessage.Offer offered && offer == null) {
-      offer = offered;
-      copies.onOffered(offeredBytes());
-      if (isBefore(transfer.minIndex)) {
-        onFailed("its state is too old");
-      } else if (!copies.findSpace(transfer, offeredBytes())) {
-        onFailed("the disk has no room for it");
-      } else {
-        boolean keeps = transfer.transferredBytes > 0 || !copies.isBrief(offeredBytes());
-        transfer.spool.open(keeps, () -> onSpoolOpen(offered));
-      }
+      onOffer(offered, 0);
+    } else if (message instanceof CopyMessage.OfferDifference part
+        && offer == null
+        && wantsDifference) {
+      onOffer(part.offer(), part.baseIndex());
+    } else if (message instanceof CopyMessage.NoDifference && offer == null && wantsDifference) {
+      transfer.onNoDifference(source);
     } else if (assembler == null || (!window.hasCredit() && message.cost() > 0)) {
       onFailed("it sent what was not asked for");
     } else {
@@ -132,12 +137,33 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
     transfer.onAttemptFailed(source, reason);
   }
 
-  private void onSpoolOpen(CopyMessage.Offer offered) {
+  /** The base is 0 for a whole state. */
+  private void onOffer(CopyMessage.Offer offered, long baseIndex) {
+    offer = offered;
+    copies.onOffered(offeredBytes());
+    if (isBefore(transfer.minIndex)) {
+      onFailed("its state is too old");
+    } else if (!copies.findSpace(transfer, offeredBytes())) {
+      onFailed("the disk has no room for it");
+    } else {
+      boolean keeps = transfer.transferredBytes > 0 || !copies.isBrief(offeredBytes());
+      transfer.spool.open(keeps, () -> onSpoolOpen(offered, baseIndex));
+    }
+  }
+
+  private void onSpoolOpen(CopyMessage.Offer offered, long baseIndex) {
     CopyMessage.Have have = transfer.spool.have();
     transfer.onStarted(
         offeredBytes(), have.ballastBytes(), have.digests().length > 0 || have.ballastBytes() > 0);
     Snapshots.Import target =
-        copies.snapshots.startImport(transfer.partition, offered.index(), offered.term());
+        baseIndex == 0
+            ? copies.snapshots.startImport(transfer.partition, offered.index(), offered.term())
+            : copies.snapshots.startDifference(
+                transfer.partition, offered.index(), offered.term(), baseIndex);
+    if (target == null) {
+      onFailed("the state here is no longer fit for a difference");
+      return;
+    }
     assembler = new Assembler(env, transfer.spool, have.ballastBytes(), target, this);
     byte[] pieces = target.piecesAtHand();
     channel.send(pieces == null ? have : new CopyMessage.HaveFiles(have, pieces));

@@ -26,7 +26,10 @@ public sealed interface CopyMessage {
           .with(10, FetchPart.class)
           .with(11, HaveFiles.class)
           .with(12, Compressed.class)
-          .with(15, FetchBundle.class);
+          .with(15, FetchBundle.class)
+          .with(16, FetchDifference.class)
+          .with(17, NoDifference.class)
+          .with(18, OfferDifference.class);
 
   /** The most that one message carries: a live write never waits behind more of one copy. */
   int PIECE_BYTES = 32 << 10;
@@ -49,6 +52,15 @@ public sealed interface CopyMessage {
 
   /** Asks for a {@link Bundle}. It is sent from the third feature level. */
   record FetchBundle(List<Bundle.Wanted> wanted) implements CopyMessage {}
+
+  /** Asks only for what a shelved state lacks. It is sent from the third feature level. */
+  record FetchDifference(Fetch fetch, Snapshots.Held held) implements CopyMessage {}
+
+  /** The sender has not kept apart what that state lacks. Another may have. */
+  record NoDifference() implements CopyMessage {}
+
+  /** An offer of all that has changed after that entry. */
+  record OfferDifference(Offer offer, long baseIndex) implements CopyMessage {}
 
   /** The sender cannot serve this copy now. */
   record Refused(String reason) implements CopyMessage {}

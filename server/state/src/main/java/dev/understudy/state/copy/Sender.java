@@ -76,6 +76,9 @@ final class Sender implements Channel.Handler<CopyMessage> {
       if (admit(fetch.urgent())) {
         copies.snapshots.export(fetch.partition(), fetch.minIndex(), this::onFrozen);
       }
+    } else if (message instanceof CopyMessage.FetchDifference fetch
+        && stage == Stage.AWAITING_FETCH) {
+      onFetchDifference(fetch.fetch(), fetch.held());
     } else if (message instanceof CopyMessage.FetchPart fetch && stage == Stage.AWAITING_FETCH) {
       onFetchPart(fetch);
     } else if (message instanceof CopyMessage.FetchBundle fetch && stage == Stage.AWAITING_FETCH) {
@@ -110,6 +113,16 @@ final class Sender implements Channel.Handler<CopyMessage> {
     }
   }
 
+  private void onFetchDifference(CopyMessage.Fetch fetch, Snapshots.Held held) {
+    if (!copies.snapshots.keepsChangesFor(fetch.partition(), fetch.minIndex(), held)) {
+      env.reached("copy: a source has no difference");
+      send(new CopyMessage.NoDifference());
+      close();
+    } else if (admit(fetch.urgent())) {
+      copies.snapshots.exportDifference(fetch.partition(), fetch.minIndex(), held, this::onFrozen);
+    }
+  }
+
   private boolean admit(boolean isUrgent) {
     urgent = isUrgent;
     admitted = copies.hasRoom(copies.sending, urgent);
@@ -135,13 +148,17 @@ final class Sender implements Channel.Handler<CopyMessage> {
     } else {
       stage = Stage.AWAITING_HAVE;
       copies.onOffered(frozen.estimatedBytes() + copies.ballastBytes);
-      send(
+      var offer =
           new CopyMessage.Offer(
               frozen.index(),
               frozen.term(),
               frozen.estimatedBytes(),
               copies.ballastBytes,
-              copies.pace.spareNanos()));
+              copies.pace.spareNanos());
+      send(
+          frozen.baseIndex() == 0
+              ? offer
+              : new CopyMessage.OfferDifference(offer, frozen.baseIndex()));
     }
   }
 

@@ -1,6 +1,8 @@
 package dev.understudy.state.copy;
 
 import dev.understudy.env.Completion;
+import dev.understudy.protocol.EntryId;
+import dev.understudy.protocol.LogSummary;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -56,12 +58,48 @@ public interface Snapshots {
   /** Starts over on a partition that awaits a copy. Any earlier import has been abandoned. */
   Import startImport(int partition, long index, long term);
 
+  /**
+   * A shelved state.
+   *
+   * @param log the one that goes on from it
+   * @param reached the last entry of which it has anything
+   */
+  record Held(LogSummary log, EntryId reached) {}
+
+  /** What a difference could lie on here, or null if only the whole state will do. */
+  default @Nullable Held held(int partition) {
+    return null;
+  }
+
+  /**
+   * Whether it has a difference for such a state, or cannot tell until it has reached the index.
+   */
+  default boolean keepsChangesFor(int partition, long minIndex, Held held) {
+    return false;
+  }
+
+  /** As {@link #export}, for what such a state lacks. */
+  default void exportDifference(
+      int partition, long minIndex, Held held, Consumer<@Nullable Export> then) {
+    then.accept(null);
+  }
+
+  /** As {@link #startImport}, for a difference. It is null if nothing is {@link #held} any more. */
+  default @Nullable Import startDifference(int partition, long index, long term, long baseIndex) {
+    return null;
+  }
+
   /** A frozen state. */
   interface Export {
     long index();
 
     /** The term of the entry at the index. */
     long term();
+
+    /** For a difference, the entry that the receiver must have applied. Otherwise 0. */
+    default long baseIndex() {
+      return 0;
+    }
 
     /** About the size of all blocks, without ballast. */
     long estimatedBytes();

@@ -4,7 +4,9 @@ import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
 import dev.understudy.protocol.CopyProgress;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,10 @@ final class Transfer {
   final long number;
   final int partition;
   final Spool spool;
+
+  /** The sources that have said that they have no difference. */
+  final Set<Address> withoutDifference = new HashSet<>();
+
   long minIndex;
   Supplier<List<Address>> sources = List::of;
   boolean urgent;
@@ -181,6 +187,15 @@ final class Transfer {
       env.log(Environment.Level.WARN, event + "; it keeps trying");
     }
     pauseAfterFailure();
+    copies.startWaiting();
+  }
+
+  /** The next source may have one, and this one gives the whole state at its next turn. */
+  void onNoDifference(Address source) {
+    stop();
+    withoutDifference.add(source);
+    lastFailed = source;
+    copies.onWaiting(this);
     copies.startWaiting();
   }
 

@@ -13,6 +13,7 @@ import dev.understudy.state.runs.block.KeyBound;
 import dev.understudy.state.runs.block.LayerCursor;
 import dev.understudy.state.runs.block.RowCache;
 import dev.understudy.state.runs.block.TreeCursor;
+import dev.understudy.state.runs.difference.ChangedGroups;
 import dev.understudy.state.runs.memtable.FrozenMemtable;
 import dev.understudy.state.runs.memtable.Memtable;
 import java.util.Arrays;
@@ -225,6 +226,10 @@ final class GroupRows implements Rows, RowCache.Group {
       group = table.find(groupKey, hash);
       group = group == Memtable.ABSENT ? table.create(groupKey, hash) : group;
       groupIn = table;
+    }
+    ChangedGroups changed = layers.worker.changedGroups;
+    if (changed != null) {
+      changed.add(layers.partition, hash);
     }
     return table;
   }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns snapshots into one run. It is for the bulk worker. */
 public final class ImportedRuns {
   private final Host host;
-  private final RunBuilder builder;
+  public final RunBuilder builder;
   private final boolean isShared;
   private final Positions.Builder positions = new Positions.Builder();
   private boolean hasAddedIds;

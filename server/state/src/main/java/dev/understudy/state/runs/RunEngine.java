@@ -202,10 +202,14 @@ public final class RunEngine implements Engine {
 
   @Override
   public Snapshots.Import startImport(int partition, Position position, Consumer<LiveState> built) {
-    return RunImport.ofPartition(
+    return startImport(new RunImport.OfPartition(partition, position), built);
+  }
+
+  /** The blocks are of one lone partition. */
+  public Snapshots.Import startImport(RunImport.Blocks blocks, Consumer<LiveState> built) {
+    return RunImport.ofOneShard(
         this,
-        partition,
-        position,
+        blocks,
         false,
         (from, stored, done) -> {
           catalog.list(from, stored, () -> {});

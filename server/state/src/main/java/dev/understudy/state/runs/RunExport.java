@@ -8,21 +8,15 @@ import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.rows.RowSource;
 import dev.understudy.state.runs.block.GroupKeys;
 import dev.understudy.state.runs.block.Item;
-import dev.understudy.state.runs.block.KeyBound;
-import dev.understudy.state.runs.block.KeyRange;
 import dev.understudy.state.runs.block.SharedKeys;
-import dev.understudy.state.runs.block.StreamReader;
 import dev.understudy.state.runs.file.RunList;
-import dev.understudy.state.runs.file.Tier;
 import dev.understudy.state.runs.memtable.FrozenMemtable;
-import dev.understudy.state.runs.memtable.Memtable;
 import dev.understudy.state.runs.repair.Holes;
 import dev.understudy.state.runs.shipping.FileExport;
 import dev.understudy.state.runs.shipping.FrozenPartition;
 import dev.understudy.state.snapshot.SnapshotId;
 import dev.understudy.state.snapshot.SnapshotWriter;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -36,11 +30,9 @@ final class RunExport implements Snapshots.Export, FrozenPartition.Holder {
   private final RunEngine engine;
   private final RunState state;
   private final BlockingReads reads;
-  private final List<Memtable> tables = new ArrayList<>();
   private final RunList runs;
   private final FrozenPartition whole;
   private final byte[] prefix;
-  private final long storedBytes;
   private final SnapshotWriter snapshot;
   private final Encoder block = new Encoder(256);
   private final ArrayDeque<byte[]> ready = new ArrayDeque<>();
@@ -98,7 +90,6 @@ final class RunExport implements Snapshots.Export, FrozenPartition.Holder {
   private RunExport(
       RunEngine engine, RunWorker worker, Layers layers, long storedBytes, @Nullable Holes part) {
     this.engine = engine;
-    this.storedBytes = storedBytes;
     prefix = layers.prefix;
     this.part = part == null ? null : part.under(prefix);
     state = layers.state;
@@ -108,12 +99,12 @@ final class RunExport implements Snapshots.Export, FrozenPartition.Holder {
     worker.freeze(layers);
     for (FrozenMemtable frozen : layers.frozen) {
       frozen.table().isExported = true;
-      tables.add(frozen.table());
       estimatedBytes += frozen.table().bytes();
     }
     runs = layers.runs;
-    whole = new FrozenPartition(state, machine.position(), List.of(layers.frozen), layers.stored);
     byte[] ids = machine.encodeIds();
+    whole =
+        new FrozenPartition(state, machine.position(), List.of(layers.frozen), layers.stored, ids);
     estimatedBytes += ids.length + storedBytes;
     SnapshotId identity = engine.host.identity(state.partition, machine.position());
     snapshot = new SnapshotWriter(identity, ids, this::giveRows);
@@ -122,17 +113,7 @@ final class RunExport implements Snapshots.Export, FrozenPartition.Holder {
   private GroupWalk newWalk() {
     Holes holes = part;
     TierWalk.Choice choice = holes == null ? null : (run, group, item) -> holes.touch(group, item);
-    // The group of the ids is left out.
-    KeyRange range =
-        prefix.length == 0
-            ? KeyRange.ALL
-            : new KeyRange(KeyBound.after(prefix), SharedKeys.startOf(state.partition + 1));
-    List<TierWalk> tiers = new ArrayList<>();
-    for (Tier tier : runs.tiers) {
-      long likelyBytes = (long) ((double) tier.bytes * storedBytes / Math.max(1, runs.bytes));
-      tiers.add(new TierWalk(tier, range, new StreamReader(reads, likelyBytes), choice));
-    }
-    return new GroupWalk(tables, prefix, tiers);
+    return whole.walk(runs.tiers, reads, choice);
   }
 
   private boolean giveRows(RowSource.Taker taker) {
@@ -174,8 +155,8 @@ final class RunExport implements Snapshots.Export, FrozenPartition.Holder {
   }
 
   @Override
-  public FrozenPartition frozen() {
-    return whole;
+  public List<FrozenPartition> frozen() {
+    return List.of(whole);
   }
 
   @Override

@@ -56,6 +56,11 @@ public final class RunImport implements Snapshots.Import {
 
     /** Whether a shard that such a copy has brought is of the expected partitions. */
     boolean expects(StoredRuns shard);
+
+    /** The copy, given the shards that its rows have made. It is listed in this turn. */
+    default List<StoredRuns> complete(List<StoredRuns> made) throws IOException {
+      return made;
+    }
   }
 
   /** Those of one partition's snapshot. */
@@ -109,9 +114,14 @@ public final class RunImport implements Snapshots.Import {
       Position position,
       boolean isShared,
       Ending<StoredRuns> ending) {
+    return ofOneShard(engine, new OfPartition(partition, position), isShared, ending);
+  }
+
+  static RunImport ofOneShard(
+      RunEngine engine, Blocks blocks, boolean isShared, Ending<StoredRuns> ending) {
     return new RunImport(
         engine,
-        new OfPartition(partition, position),
+        blocks,
         isShared,
         (from, made, done) -> {
           if (made.size() != 1) {
@@ -201,11 +211,22 @@ public final class RunImport implements Snapshots.Import {
       return;
     }
     long hour = engine.hour();
-    Runnable written = () -> ending.onWritten(this, made, done);
+    Runnable written = () -> complete(done);
     besideLoop(
         () -> made = runs.end(hour),
         () -> output.write(true, unlessEnded(orFail(written, done))),
         done);
+  }
+
+  private void complete(Completion done) {
+    List<StoredRuns> shards;
+    try {
+      shards = blocks.complete(made);
+    } catch (IOException failure) {
+      done.onComplete(failure);
+      return;
+    }
+    ending.onWritten(this, shards, done);
   }
 
   private void onShipped(List<StoredRuns> shards, Completion done) {

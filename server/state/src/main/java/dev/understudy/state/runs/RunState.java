@@ -10,7 +10,6 @@ import dev.understudy.state.Stop;
 import dev.understudy.state.calls.StoreCalls;
 import dev.understudy.state.copy.Copies;
 import dev.understudy.state.copy.Snapshots;
-import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.engine.StateEvents;
 import dev.understudy.state.ids.RequestIds;
 import dev.understudy.state.machine.Position;
@@ -21,13 +20,14 @@ import dev.understudy.state.runs.repair.BadRead;
 import dev.understudy.state.runs.repair.Holes;
 import dev.understudy.state.runs.repair.ReadRetryPause;
 import dev.understudy.state.runs.repair.RunHealth;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The loop's side of one partition's state in the disk store. All calls go to its worker. */
-public final class RunState implements LiveState {
+public final class RunState implements ShardedState {
 
   private static final String RESUMING =
       ". It has the request ids. `resume` keeps every row and gives those up: a retry of an earlier write is told that its outcome is unknown, or runs again if its id is dated in the future, and a partition that a restore or a switchover has closed is opened";
@@ -121,7 +121,7 @@ public final class RunState implements LiveState {
   }
 
   /** Takes who read, as in "a call". */
-  void onFailedRead(String reader, DiskStore.Failure failure) {
+  public void onFailedRead(String reader, DiskStore.Failure failure) {
     if (shard.isShared && failure instanceof BadRead read) {
       read.groups = SharedKeys.rangeOf(partition);
     }
@@ -213,6 +213,16 @@ public final class RunState implements LiveState {
           return work;
         },
         unused -> then.run());
+  }
+
+  @Override
+  public List<Shard> shards() {
+    return List.of(shard);
+  }
+
+  @Override
+  public List<RunState> partitionStates() {
+    return List.of(this);
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.understudy.state.rows.Miss;
 import dev.understudy.state.runs.block.CachedReader;
 import dev.understudy.state.runs.block.Item;
 import dev.understudy.state.runs.block.KeyBound;
+import dev.understudy.state.runs.difference.ChangedGroups;
 import dev.understudy.state.runs.memtable.FrozenMemtable;
 import dev.understudy.state.runs.memtable.Memtable;
 import dev.understudy.state.runs.memtable.MemtablePrefetch;
@@ -18,6 +19,8 @@ import dev.understudy.state.work.WorkQueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread that runs calls and applies entries for its share of the partitions, with a cache and
@@ -52,6 +55,9 @@ public final class RunWorker implements WorkQueue.Batches {
   private final long roomBytes;
   private volatile long diskRoomBytes = Long.MAX_VALUE;
 
+  /** Null unless one of its shards has a floor. */
+  volatile @Nullable ChangedGroups changedGroups;
+
   // These belong to the worker.
   private final PagePool pages;
   private final ChangedLayers changed = new ChangedLayers();
@@ -72,6 +78,7 @@ public final class RunWorker implements WorkQueue.Batches {
 
   // These belong to the loop.
   int sharedShards;
+  private int floors;
   private long fullSinceNanos;
   private boolean agingIsDue;
 
@@ -202,6 +209,19 @@ public final class RunWorker implements WorkQueue.Batches {
   private void age() {
     agingIsDue = false;
     queue.add(() -> freezeOldest(roomBytes / 4, nowNanos - AGE_NANOS));
+  }
+
+  /** The filter has every group that is changed by work given from now on. */
+  ChangedGroups noteChangedGroups() {
+    ChangedGroups open = floors++ == 0 ? new ChangedGroups(tableSeed) : changedGroups;
+    changedGroups = open;
+    return Objects.requireNonNull(open);
+  }
+
+  void stopNotingChangedGroups() {
+    if (--floors == 0) {
+      changedGroups = null;
+    }
   }
 
   void freezeDeletions() {

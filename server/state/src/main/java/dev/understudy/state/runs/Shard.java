@@ -6,6 +6,7 @@ import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.runs.block.BlockCache;
 import dev.understudy.state.runs.compaction.MergeRule;
+import dev.understudy.state.runs.difference.Floor;
 import dev.understudy.state.runs.file.Positions;
 import dev.understudy.state.runs.file.Run;
 import dev.understudy.state.runs.file.RunList;
@@ -20,6 +21,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,8 @@ public final class Shard {
 
   private volatile int openMembers;
   private StoredRuns stored;
+  private List<Floor> floors = List.of();
+  private long flushes;
   private int surplus;
   private boolean isUnreadable;
   private boolean isBeingMended;
@@ -171,6 +175,7 @@ public final class Shard {
       onceDurable.add(each.state().onFlushed(each.position(), each.ids().length));
     }
     Positions positions = stored.positions().with(later.build());
+    made.flushNumber = ++flushes;
     StoredRuns next = new StoredRuns(positions, isShared, runs().under(Tier.of(made)));
     engine.spaceReclaimer.onWritten(made.bytes());
     become(
@@ -182,19 +187,53 @@ public final class Shard {
   }
 
   /** It must {@linkplain #has have} the old tiers. */
-  public void onMerged(List<Tier> old, List<Tier> merged, long writtenBytes) {
+  public void onMerged(List<Tier> old, List<Tier> merged, @Nullable Run made) {
     List<Tier> tiers = new ArrayList<>(runs().tiers);
     int first = Collections.indexOfSubList(tiers, old);
+    if (first + old.size() == tiers.size()) {
+      floors.forEach(floor -> floor.onDeletionsDropped(old));
+    }
+    if (made != null) {
+      made.flushNumber =
+          new RunList(old)
+              .pieces().stream().mapToLong(piece -> piece.run().flushNumber).max().orElse(0);
+    }
     tiers.subList(first, first + old.size()).clear();
     tiers.addAll(first, merged);
     StoredRuns next = new StoredRuns(stored.positions(), isShared, new RunList(tiers));
-    engine.spaceReclaimer.onWritten(writtenBytes);
+    engine.spaceReclaimer.onWritten(made == null ? 0 : made.bytes());
     become(next, List.of(), () -> engine.catalog.list(this, next, () -> {}));
+  }
+
+  /** Keeps what changes from now on apart from what it has stored, as long as it can. */
+  public Floor addFloor() {
+    Floor floor = new Floor(flushes, stored.positions(), worker.noteChangedGroups());
+    floors = Stream.concat(floors.stream(), Stream.of(floor)).toList();
+    return floor;
+  }
+
+  public void removeFloor(Floor floor) {
+    boolean heldMergesBack = tiersAboveFloors() > 0;
+    floors = floors.stream().filter(each -> each != floor).toList();
+    worker.stopNotingChangedGroups();
+    if (heldMergesBack) {
+      engine.merger.consider(this);
+    }
+  }
+
+  /** How many of its newest tiers had better not be merged with the others. */
+  public int tiersAboveFloors() {
+    int count = 0;
+    for (Floor floor : floors) {
+      count = Math.max(count, floor.isLost() ? 0 : floor.tiersAbove(runs().tiers));
+    }
+    return count;
   }
 
   /** Those members must be closed. Returns whether it has none left. */
   boolean erase(IntPredicate gone) {
     members.removeIf(member -> gone.test(member.partition));
+    floors.forEach(floor -> floor.onErased(gone));
     StoredRuns left = stored.without(gone);
     if (members.isEmpty()) {
       engine.catalog.unlist(this);

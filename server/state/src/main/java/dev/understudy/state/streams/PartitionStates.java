@@ -11,9 +11,11 @@ import dev.understudy.state.runs.file.Positions;
 import dev.understudy.state.runs.file.StoredRuns;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,9 @@ public final class PartitionStates {
   private final long[] terms;
 
   private final BitSet changed = new BitSet();
+
+  /** Also those that have lost all of these partitions since. */
+  private final Set<Shard> shards = new LinkedHashSet<>();
 
   /** The one that partitions join when they are first used. */
   private @Nullable Shard shard;
@@ -64,6 +69,7 @@ public final class PartitionStates {
     if (state == null) {
       state = engine.attachBeside(partition, shard);
       shard = state.shard.isShared ? state.shard : shard;
+      shards.add(state.shard);
       state.reportTo(events);
       states[place] = state;
       terms[place] = state.storedPosition().term();
@@ -85,6 +91,11 @@ public final class PartitionStates {
     return used()
         .filter(state -> of.contains(state.partition))
         .collect(Collectors.toMap(state -> state.partition, state -> appliedTerm(state.partition)));
+  }
+
+  List<Shard> shards() {
+    shards.removeIf(Shard::isClosed);
+    return List.copyOf(shards);
   }
 
   Stream<RunState> used() {

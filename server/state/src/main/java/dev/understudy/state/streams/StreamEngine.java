@@ -246,13 +246,26 @@ public final class StreamEngine implements Engine {
   @Override
   public Snapshots.Import startImport(int number, Position position, Consumer<LiveState> built) {
     PartitionRanges partitions = known.get(number);
+    return partitions == null
+        ? runs.startImport(number, position, built)
+        : startImport(
+            number,
+            position,
+            new StreamBlocks(StoredStream.exactlyAt(number, partitions, position)),
+            built);
+  }
+
+  /** The same, for a copy whose blocks have another format. */
+  public Snapshots.Import startImport(
+      int number, Position position, RunImport.Blocks blocks, Consumer<LiveState> built) {
+    PartitionRanges partitions = known.get(number);
     if (partitions == null) {
-      return runs.startImport(number, position, built);
+      return runs.startImport(blocks, built);
     }
     StoredStream stream = StoredStream.exactlyAt(number, partitions, position);
     return new RunImport(
         runs,
-        new StreamBlocks(stream),
+        blocks,
         (from, made, done) -> {
           runs.catalog.listCopy(from, stream, made);
           from.endOnceListed(() -> built.accept(install(from, stream, made)), done);

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The frozen states of a stream's partitions, one after another, as {@link StreamBlocks}. */
-final class StreamExport implements Snapshots.Export {
+final class StreamExport implements Snapshots.Export, FrozenPartition.Holder {
   private final StoredStream stream;
 
   /** By partition, those that have blocks left. */
@@ -71,10 +71,15 @@ final class StreamExport implements Snapshots.Export {
   }
 
   @Override
+  public List<FrozenPartition> frozen() {
+    return left.values().stream()
+        .flatMap(part -> ((FrozenPartition.Holder) part).frozen().stream())
+        .toList();
+  }
+
+  @Override
   public Snapshots.@Nullable Export asFiles(byte[] atHand) {
-    List<FrozenPartition> frozen =
-        left.values().stream().map(part -> ((FrozenPartition.Holder) part).frozen()).toList();
-    return FileExport.of(this, frozen, StreamBlocks.head(stream), true, atHand);
+    return FileExport.of(this, frozen(), StreamBlocks.head(stream), true, atHand);
   }
 
   @Override

@@ -11,11 +11,12 @@ import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.Stop;
 import dev.understudy.state.copy.Copies;
 import dev.understudy.state.copy.Snapshots;
-import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.engine.StateEvents;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.runs.RunEngine;
 import dev.understudy.state.runs.RunState;
+import dev.understudy.state.runs.Shard;
+import dev.understudy.state.runs.ShardedState;
 import dev.understudy.state.runs.file.Ancestor;
 import dev.understudy.state.runs.file.StoredStream;
 import java.util.Comparator;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * The states of a stream's partitions, as the one state that its replica sees. It hands each
  * section to its partition, and knows how far all of them are stored.
  */
-public final class StreamState implements LiveState {
+public final class StreamState implements ShardedState {
   /** A stream that is still being gathered will have been merged again by then. */
   private static final long STORE_INHERITED_NANOS = 5_000_000_000L;
 
@@ -226,6 +227,16 @@ public final class StreamState implements LiveState {
 
   PartitionLog log() {
     return logs.partition(number);
+  }
+
+  @Override
+  public List<Shard> shards() {
+    return partitions.shards();
+  }
+
+  @Override
+  public List<RunState> partitionStates() {
+    return partitions.used().toList();
   }
 
   @Override

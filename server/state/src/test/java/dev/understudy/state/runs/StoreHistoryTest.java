@@ -197,7 +197,7 @@ class StoreHistoryTest implements Host.Events {
       export = await(partition.state::export);
     }
     if (export != null && index > 0 && random.nextBoolean()) {
-      List<FrozenPartition> frozen = List.of(((FrozenPartition.Holder) export).frozen());
+      List<FrozenPartition> frozen = ((FrozenPartition.Holder) export).frozen();
       byte[] identity =
           new RunImport.OfPartition(partition.number, new Position(index, 1)).identity();
       Snapshots.Export files = FileExport.of(export, frozen, identity, isShared, new byte[0]);

@@ -193,6 +193,10 @@ final class ScenarioDraw {
     if (base == null && seed > LAST_GUARDED_SEED && hosts.oneIn(5)) {
       FaultDraw.addRepeatedPauses(hosts, faults, stormMillis);
     }
+    Dice absences = new Dice(SeededRandom.mix(seed, 290));
+    if (base == null && inbox && seed > LAST_GUARDED_SEED && absences.oneIn(6)) {
+      drawn = AbsenceDraw.addTo(drawn, faults, absences, stormMillis);
+    }
     // A file's limits are for its own faults, but for that on actions which are meant to go on.
     Map<String, Double> limits = new HashMap<>(drawn.expect());
     limits.keySet().retainAll(List.of(ReportNumbers.UNFINISHED_ACTIONS));

@@ -247,6 +247,11 @@ public final class Replica {
       retaining = !whole;
       log.retainAfter(whole ? Long.MAX_VALUE : commitIndex);
     }
+    if (whole) {
+      state.stopKeepingChanges();
+    } else if (complete && !config.formers().isEmpty()) {
+      state.keepChanges();
+    }
   }
 
   /** The nodes that this one must stay in touch with for the partition. */

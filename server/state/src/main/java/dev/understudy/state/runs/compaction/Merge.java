@@ -150,7 +150,7 @@ final class Merge {
       tiers = List.copyOf(next);
       reached = done.to();
       mark(true);
-      shard.onMerged(old, tiers, made == null ? 0 : made.bytes());
+      shard.onMerged(old, tiers, made == null ? null : made.run());
     }
   }
 }

@@ -143,6 +143,39 @@ public final class MergeRule {
 
   /** The same, for a merge that reads less than so much. */
   static int dueBelow(long limitBytes, int partition, List<Tier> tiers, Conditions now) {
+    return dueAmong(limitBytes, partition, tiers, 0, true, now);
+  }
+
+  /**
+   * The tiers of such a merge. So many of the newest stay apart from the others for an absent
+   * replica, unless the deadline for erasing or the disk's space demands all.
+   */
+  static List<Tier> choose(
+      long limitBytes, int partition, List<Tier> tiers, int apart, Conditions now) {
+    List<Tier> upper = tiers.subList(0, apart);
+    List<Tier> lower = tiers.subList(apart, tiers.size());
+    if (upper.isEmpty()
+        || lower.isEmpty()
+        || upper.stream().anyMatch(tier -> tier.hasAny(now::isStale))
+        || wastesRoom(tiers, now)) {
+      return tiers.subList(0, dueBelow(limitBytes, partition, tiers, now));
+    }
+    int due = dueAmong(limitBytes, partition, lower, Tier.bytesOf(upper), true, now);
+    return due > 0
+        ? lower.subList(0, due)
+        : upper.subList(0, dueAmong(limitBytes, partition, upper, 0, false, now));
+  }
+
+  /**
+   * Takes neighbouring tiers, how much lies on them, and whether the last is the shard's lowest.
+   */
+  private static int dueAmong(
+      long limitBytes,
+      int partition,
+      List<Tier> tiers,
+      long onThemBytes,
+      boolean hasLowest,
+      Conditions now) {
     int free = 0;
     long leftBytes = limitBytes;
     while (free < tiers.size()
@@ -153,11 +186,11 @@ public final class MergeRule {
     while (free > 0 && !fits(tiers.subList(0, free), now)) {
       free--;
     }
-    if (free == tiers.size() && free > 0 && isLowestDue(partition, tiers, now)) {
+    if (hasLowest && free == tiers.size() && free > 0 && isLowestDue(partition, tiers, now)) {
       return free;
     }
     int due = 0;
-    long above = 0;
+    long above = onThemBytes;
     for (int i = 0; i < free; i++) {
       Tier tier = tiers.get(i);
       boolean outweighed = i + 1 >= FEWEST_UPPER && above >= UPPER_FACTOR * tier.treeBytes();
@@ -199,7 +232,16 @@ public final class MergeRule {
     double place = ((partition * 0x9E3779B9) >>> 16) / 65_536.0;
     return above >= (LEAST_LOWEST_FACTOR + LOWEST_FACTOR_SPREAD * place) * lowestBytes
         || deleted - above >= SHRINKING_SHARE * lowestBytes
-        || Math.max(above, deleted) >= now.spareShare * lowestBytes;
+        || wastesRoom(tiers, now);
+  }
+
+  private static boolean wastesRoom(List<Tier> tiers, Conditions now) {
+    if (now.spareShare == Double.POSITIVE_INFINITY) {
+      return false;
+    }
+    long above = tiers.subList(0, tiers.size() - 1).stream().mapToLong(Tier::treeBytes).sum();
+    long deleted = Math.max(deletedFromLast(tiers), appraisedAsDead(tiers));
+    return Math.max(above, deleted) >= now.spareShare * tiers.get(tiers.size() - 1).treeBytes();
   }
 
   /** An estimate. The tiers must be a shard's newest. */

@@ -85,10 +85,11 @@ public final class Merger {
       if (shard.isClosed() || shard.isUnreadable()) {
         return List.of();
       }
-      List<Tier> tiers = shard.runs().tiers;
       MergeRule.Conditions now = engine.spaceReclaimer.conditions();
-      List<Tier> first = tiers.subList(0, MergeRule.dueBelow(limitBytes, shard.name, tiers, now));
-      return Tier.bytesOf(first) < leastBytes ? List.of() : first;
+      List<Tier> chosen =
+          MergeRule.choose(
+              limitBytes, shard.name, shard.runs().tiers, shard.tiersAboveFloors(), now);
+      return Tier.bytesOf(chosen) < leastBytes ? List.of() : chosen;
     }
 
     private long gatheringNanos() {

@@ -153,7 +153,9 @@ public final class SpaceReclaimer {
     boolean doomed = false;
     long now = env.nanos();
     for (RunFile file : files) {
-      long deadBytes = file.length - file.liveBytes + (ERASED_WEIGHT - 1) * file.erasedBytes;
+      // A difference erases a state, and lists most of its runs again.
+      long unusedBytes = file.length - file.liveBytes;
+      long deadBytes = unusedBytes + (ERASED_WEIGHT - 1) * Math.min(unusedBytes, file.erasedBytes);
       boolean sparse = deadBytes > file.length * deadShare || (tooManySmall && isSmall(file));
       if (file.liveBytes == 0 || !sparse) {
         file.sparseSinceNanos = 0;

@@ -47,6 +47,11 @@ public final class Run {
   /** How much longer it would be without compression. It is set before it is listed. */
   public long savedBytes;
 
+  /**
+   * The last of its shard's flushes in this boot of which it has anything. That is for the loop.
+   */
+  public long flushNumber;
+
   /** Whether what it hides is to go now, whatever its hour. That is for the loop. */
   public boolean isOverdue;
 
@@ -130,6 +135,15 @@ public final class Run {
     this.idsLength = idsLength;
     this.tally = tally;
     this.seal = seal;
+  }
+
+  /** The same bytes, without the marks that a shard's merges and repairs have set. */
+  Run unmarked() {
+    Run same = new Run(file, start, treeBytes, rootLength, idsLength, tally, seal);
+    same.throughIndex = throughIndex;
+    same.savedBytes = savedBytes;
+    same.isOverdue = isOverdue;
+    return same;
   }
 
   public long bytes() {

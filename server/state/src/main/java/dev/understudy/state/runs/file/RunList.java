@@ -4,7 +4,10 @@ import dev.understudy.state.runs.block.KeyBound;
 import dev.understudy.state.runs.block.KeyRange;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Tiers that lie on one another, newest first. It never changes, so any thread may read it. */
@@ -81,6 +84,17 @@ public final class RunList {
     List<Tier> more = new ArrayList<>(tiers);
     more.add(0, newest);
     return new RunList(more);
+  }
+
+  /** The same pieces, with runs that another shard may mark as its own. */
+  public RunList forAnotherShard() {
+    Map<Run, Run> own = new HashMap<>();
+    Function<Piece, Piece> take =
+        piece ->
+            new Piece(
+                own.computeIfAbsent(piece.run(), Run::unmarked), piece.range(), piece.bytes());
+    return new RunList(
+        tiers.stream().map(tier -> new Tier(tier.pieces.stream().map(take).toList())).toList());
   }
 
   public RunList without(KeyRange gone, Tier.Ruler ruler) {

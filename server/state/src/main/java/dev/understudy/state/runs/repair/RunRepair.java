@@ -217,7 +217,7 @@ public final class RunRepair implements Snapshots {
       List<Tier> left = new ArrayList<>();
       runs.tiers.forEach(tier -> left.add(tier.without(range, shard.stored()::estimatedBytes)));
       left.add(left.remove(left.size() - 1).with(made));
-      shard.onMerged(runs.tiers, left, made.bytes());
+      shard.onMerged(runs.tiers, left, made.run());
       shard.health.onMended(state);
     }
     engine.merger.consider(shard);

@@ -1,0 +1,306 @@
+package dev.understudy.state.runs.difference;
+
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.state.ids.RequestIds;
+import dev.understudy.state.machine.Position;
+import dev.understudy.state.runs.ImportedRuns;
+import dev.understudy.state.runs.OrderedRows;
+import dev.understudy.state.runs.RunImport;
+import dev.understudy.state.runs.RunState;
+import dev.understudy.state.runs.Shard;
+import dev.understudy.state.runs.block.Item;
+import dev.understudy.state.runs.block.KeyBound;
+import dev.understudy.state.runs.block.KeyRange;
+import dev.understudy.state.runs.block.SharedKeys;
+import dev.understudy.state.runs.file.Piece;
+import dev.understudy.state.runs.file.Positions;
+import dev.understudy.state.runs.file.Run;
+import dev.understudy.state.runs.file.RunBuilder;
+import dev.understudy.state.runs.file.RunList;
+import dev.understudy.state.runs.file.StoredRuns;
+import dev.understudy.state.runs.file.Tier;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a new tier for each of the receiver's shards, which need not be like the sender's. The copy
+ * is those tiers on the runs that are here already, so it is listed and installed as any other.
+ */
+final class DifferenceBlocks implements RunImport.Blocks {
+  private final Map<Integer, Held> held = new HashMap<>();
+  private final IntPredicate belongs;
+  private final boolean isStream;
+  private final int idWindowMillis;
+
+  // These belong to the bulk worker, until the last block has been read.
+  private final Map<Shard, Target> targets = new LinkedHashMap<>();
+  private final Map<Integer, Target> targetOfPartition = new HashMap<>();
+  private final Encoder ids = new Encoder(0);
+  private final List<Target> all = new ArrayList<>();
+  private @Nullable Positions positions;
+  private Positions floors = Positions.NONE;
+  private long oldestHour;
+  private @Nullable Stretch stretch;
+  private int partition = -1;
+  private int partitionsLeft;
+  private @Nullable KeyBound group;
+  private KeyBound itemsEnd = KeyRange.START;
+  private boolean hasEnded;
+
+  private record Held(RunState state, Position position) {}
+
+  /** What becomes of one shard. */
+  private static final class Target {
+    /** Null for a new one. */
+    final @Nullable Shard shard;
+
+    final boolean isShared;
+    final Positions.Builder positions = new Positions.Builder();
+    final Set<Integer> kept = new HashSet<>();
+    final List<Piece> pieces = new ArrayList<>();
+
+    Target(@Nullable Shard shard, boolean isShared) {
+      this.shard = shard;
+      this.isShared = isShared;
+    }
+  }
+
+  /** Partitions that follow one another and have one target share a run. */
+  private static final class Stretch {
+    final Target target;
+    final int firstPartition;
+    long deletions;
+
+    Stretch(Target target, int firstPartition) {
+      this.target = target;
+      this.firstPartition = firstPartition;
+    }
+  }
+
+  /** The states must have stored all that they have applied. */
+  DifferenceBlocks(
+      List<RunState> states, IntPredicate belongs, boolean isStream, int idWindowMillis) {
+    states.forEach(state -> held.put(state.partition, new Held(state, state.storedPosition())));
+    this.belongs = belongs;
+    this.isStream = isStream;
+    this.idWindowMillis = idWindowMillis;
+  }
+
+  @Override
+  public void read(byte[] block, ImportedRuns into) {
+    RunBuilder builder = into.builder;
+    for (Decoder in = new Decoder(block); in.remaining() > 0; ) {
+      RecordKind kind = RecordKind.read(in);
+      require(!hasEnded && (kind == RecordKind.HEAD) == (positions == null), OrderedRows.DISORDER);
+      switch (kind) {
+        case HEAD -> {
+          builder.style = new RunBuilder.Style(false, false, null);
+          readHead(in);
+        }
+        case PARTITION -> beginPartition(in.getVarInt(), builder);
+        case IDS -> {
+          int length = in.getCount();
+          require(group == null, OrderedRows.DISORDER);
+          ids.putRaw(block, in.skip(length), length);
+        }
+        case GROUP -> beginGroup(in.getBytes(), builder);
+        case END -> {
+          endPartition(null, builder);
+          require(partitionsLeft == 0, "it lacks a partition");
+          hasEnded = true;
+        }
+        default -> readItem(kind, in, builder);
+      }
+    }
+  }
+
+  private void readHead(Decoder in) {
+    require(in.getVar() == RecordKind.VERSION, "it has an unknown format");
+    oldestHour = in.getSigned();
+    Positions ends = Positions.decode(in);
+    floors = Positions.decode(in);
+    for (int place = 0; place < floors.size(); place++) {
+      int number = floors.partitionAt(place);
+      Held here = held.get(number);
+      if (here == null
+          || !leadsTo(floors.at(place), here.position)
+          || !leadsTo(here.position, ends.positionOf(number))) {
+        throw new MalformedException(
+            "partition " + number + " here is not on the way of the difference");
+      }
+      Target target =
+          targets.computeIfAbsent(
+              here.state.shard, shard -> added(new Target(shard, shard.isShared)));
+      target.kept.add(number);
+      targetOfPartition.put(number, target);
+    }
+    Target ofWhole = all.stream().filter(target -> target.isShared).findFirst().orElse(null);
+    for (int place = 0; place < ends.size(); place++) {
+      int number = ends.partitionAt(place);
+      require(belongs.test(number), "it has another's partition");
+      if (!targetOfPartition.containsKey(number)) {
+        ofWhole = ofWhole == null ? added(new Target(null, isStream)) : ofWhole;
+        targetOfPartition.put(number, ofWhole);
+      }
+      Objects.requireNonNull(targetOfPartition.get(number)).positions.add(number, ends.at(place));
+      partitionsLeft += ends.at(place).equals(floors.positionOf(number)) ? 0 : 1;
+    }
+    positions = ends;
+  }
+
+  private Target added(Target target) {
+    all.add(target);
+    return target;
+  }
+
+  private static boolean leadsTo(Position earlier, Position later) {
+    return earlier.equals(later)
+        || (earlier.index() < later.index() && earlier.term() <= later.term());
+  }
+
+  private void beginPartition(int number, RunBuilder builder) {
+    Target target = targetOfPartition.get(number);
+    if (target == null || number <= partition || endOf(number).equals(floors.positionOf(number))) {
+      throw new MalformedException("partition " + number + " is out of order");
+    }
+    endPartition(target, builder);
+    stretch = stretch == null ? new Stretch(target, number) : stretch;
+    partition = number;
+    partitionsLeft--;
+  }
+
+  private Position endOf(int number) {
+    return Objects.requireNonNull(positions).positionOf(number);
+  }
+
+  /** The run ends too, unless the next partition has the same target. */
+  private void endPartition(@Nullable Target next, RunBuilder builder) {
+    Stretch open = stretch;
+    if (open == null) {
+      return;
+    }
+    endGroup(builder);
+    group = null;
+    byte[] own = ids.toBytes();
+    ids.clear();
+    if (own.length > 0) {
+      // Malformed ids are refused now, and not at the partition's first write.
+      RequestIds.decode(own, idWindowMillis);
+    }
+    if (next != open.target) {
+      boolean isShared = open.target.isShared;
+      // The deadline for erasing counts from the deletion, and not from its arrival.
+      Run run = builder.endRun(isShared ? new byte[0] : own, open.deletions, 0, oldestHour);
+      run.throughIndex = isShared ? 0 : endOf(partition).index();
+      KeyRange range =
+          new KeyRange(SharedKeys.startOf(open.firstPartition), SharedKeys.startOf(partition + 1));
+      open.target.pieces.add(new Piece(run, isShared ? range : KeyRange.ALL));
+      stretch = null;
+    }
+  }
+
+  private void beginGroup(byte[] key, RunBuilder builder) {
+    KeyBound next = KeyBound.before(key);
+    require(
+        stretch != null && next.compareTo(group == null ? KeyRange.START : group) > 0,
+        OrderedRows.DISORDER);
+    endGroup(builder);
+    group = next;
+    itemsEnd = KeyRange.START;
+  }
+
+  /** A shared run has the ids in place of a group before the first. */
+  private void endGroup(RunBuilder builder) {
+    boolean isShared = Objects.requireNonNull(stretch).target.isShared;
+    byte[] prefix = isShared ? SharedKeys.prefixOf(partition) : SharedKeys.NO_PREFIX;
+    if (group != null) {
+      builder.endGroup(SharedKeys.under(prefix, group));
+    } else if (isShared) {
+      builder.addIds(prefix, ids.toBytes());
+    }
+  }
+
+  private void readItem(RecordKind kind, Decoder in, RunBuilder builder) {
+    boolean isGap = kind == RecordKind.GAP;
+    KeyBound low = readBound(in, isGap);
+    KeyBound high = isGap ? readBound(in, true) : new KeyBound().set(low, true);
+    require(
+        group != null && itemsEnd.compareTo(low) <= 0 && low.compareTo(high) < 0,
+        OrderedRows.DISORDER);
+    itemsEnd = high;
+    if (kind == RecordKind.ROW) {
+      int length = in.getCount();
+      builder.addRow(low, in.array(), in.skip(length), length);
+    } else if (isGap) {
+      byte[] gap = Item.gap(low, high);
+      builder.add(Item.GAP, gap, 0, gap.length);
+    } else {
+      byte[] deletion = new byte[Item.size(low.length, 0)];
+      Item.begin(deletion, 0, Item.DELETED, low, 0);
+      builder.add(Item.DELETED, deletion, 0, deletion.length);
+      Objects.requireNonNull(stretch).deletions++;
+    }
+  }
+
+  private static KeyBound readBound(Decoder in, boolean hasSide) {
+    byte[] key = in.getBytes();
+    return hasSide && in.getBoolean() ? KeyBound.after(key) : KeyBound.before(key);
+  }
+
+  @Override
+  public List<StoredRuns> complete(List<StoredRuns> none) throws IOException {
+    if (!hasEnded) {
+      throw new IOException("the difference ends early");
+    }
+    List<StoredRuns> shards = new ArrayList<>();
+    for (Target target : all) {
+      RunList under = RunList.EMPTY;
+      if (target.shard != null) {
+        if (!target.kept.stream().allMatch(this::isAsItWas)) {
+          throw new IOException("the state that it was to lie on has changed");
+        }
+        under = target.shard.stored().without(number -> !target.kept.contains(number)).runs();
+      }
+      shards.add(
+          new StoredRuns(
+              target.positions.build(),
+              target.isShared,
+              under.forAnotherShard().under(new Tier(target.pieces))));
+    }
+    return shards;
+  }
+
+  private boolean isAsItWas(int number) {
+    Held was = Objects.requireNonNull(held.get(number));
+    return !was.state.isClosed()
+        && was.state.stop() == null
+        && was.state.storedPosition().equals(was.position);
+  }
+
+  @Override
+  public byte[] identity() {
+    return new byte[0];
+  }
+
+  @Override
+  public boolean expects(StoredRuns shard) {
+    return false;
+  }
+
+  private static void require(boolean holds, String otherwise) {
+    if (!holds) {
+      throw new MalformedException("a difference is wrong: " + otherwise);
+    }
+  }
+}
