@@ -1,5 +1,6 @@
 package chat;
 
+import dev.understudy.api.Internal;
 import dev.understudy.api.Key;
 import dev.understudy.api.Read;
 import dev.understudy.api.Write;
@@ -8,8 +9,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Users and groups are keys. Two people who talk are a group of two. A name may take 256 bytes, and
- * a text 32 KiB.
+ * The service whose keys are users. They talk in {@link Groups}. A name may take 256 bytes, and a
+ * text 32 KiB.
  */
 public interface Chat {
   /** Ids count from 1 in each group, so all members see one order. */
@@ -48,29 +49,15 @@ public interface Chat {
   @Read
   List<Receipt> receipts(@Key String author, String group, long id);
 
-  @Read
-  long lastId(@Key String group);
-
-  // The service makes the other calls itself.
-
-  @Write
-  void setMember(@Key String group, String user, boolean isMember);
-
-  @Write
-  void publish(@Key String group, String author, String text, Optional<Long> seconds);
-
-  @Write
-  void spread(@Key String group, long id, String firstMember);
-
-  @Write
+  @Internal
   void deliver(@Key String user, Message message);
 
-  @Write
+  @Internal
   void acknowledge(@Key String author, Receipt receipt);
 
-  @Write
+  @Internal
   void postScheduled(@Key String user, String timer, String group, String text);
 
-  @Write
+  @Internal
   void expire(@Key String user, String group, long id);
 }

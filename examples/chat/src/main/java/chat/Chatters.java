@@ -43,7 +43,7 @@ public final class Chatters implements Application<Chat> {
       case "post" -> chat.post(user, group, actor.body(), Optional.empty());
       case "vanish" -> chat.post(user, group, "vanishes", Optional.of(1L));
       case "schedule" -> chat.schedule(user, group, actor.body(), 1);
-      case "read" -> chat.markRead(user, group, chat.lastId(group));
+      case "read" -> chat.markRead(user, group, actor.service(Groups.class).lastId(group));
       default -> visit(actor, "guest" + actor.random().nextLong());
     }
   }

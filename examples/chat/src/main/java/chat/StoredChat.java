@@ -1,6 +1,6 @@
 package chat;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static chat.Names.bytes;
 
 import dev.understudy.api.Codec;
 import dev.understudy.api.Events;
@@ -18,19 +18,12 @@ import java.util.random.RandomGenerator;
 public final class StoredChat implements Chat {
   private static final byte[] EMPTY = {};
 
-  /** No text in UTF-8 sorts after it, and no id. */
-  private static final byte[] END = {-1};
-
-  /** With these, a page of messages fits in a result. */
-  private static final int MAX_NAME_BYTES = 256;
-
+  /** With this, a page of messages fits in a result. */
   private static final int MAX_TEXT_BYTES = 32 << 10;
 
-  /** Half of what one write may send. */
-  private static final int STEP_BYTES = 4 << 20;
-
   private final Store store;
-  private final Outbox<Chat> outbox;
+  private final Outbox<Chat> users;
+  private final Outbox<Groups> groups;
   private final Timers<Chat> timers;
   private final Events<News> events;
   private final Codec<Message> messageCodec;
@@ -40,7 +33,8 @@ public final class StoredChat implements Chat {
 
   public StoredChat(
       Store store,
-      Outbox<Chat> outbox,
+      Outbox<Chat> users,
+      Outbox<Groups> groups,
       Timers<Chat> timers,
       Events<News> events,
       Codec<Message> messageCodec,
@@ -48,7 +42,8 @@ public final class StoredChat implements Chat {
       Clock clock,
       RandomGenerator random) {
     this.store = store;
-    this.outbox = outbox;
+    this.users = users;
+    this.groups = groups;
     this.timers = timers;
     this.events = events;
     this.messageCodec = messageCodec;
@@ -59,19 +54,10 @@ public final class StoredChat implements Chat {
 
   @Override
   public void join(String user, String group) {
-    requireAtMost(MAX_NAME_BYTES, user, "a user's name");
-    requireAtMost(MAX_NAME_BYTES, group, "a group's name");
+    requireAtMost(Names.MAX_BYTES, user, "a user's name");
+    requireAtMost(Names.MAX_BYTES, group, "a group's name");
     store.own("groups").put(bytes(group), EMPTY);
-    outbox.send(chat -> chat.setMember(group, user, true));
-  }
-
-  @Override
-  public void setMember(String group, String user, boolean isMember) {
-    if (isMember) {
-      store.own("members").put(bytes(user), EMPTY);
-    } else {
-      store.own("members").delete(bytes(user));
-    }
+    groups.send(it -> it.setMember(group, user, true));
   }
 
   /** It cannot overtake the user's join, which went the same way. */
@@ -80,42 +66,7 @@ public final class StoredChat implements Chat {
     requireMember(group);
     requireAtMost(MAX_TEXT_BYTES, text, "a text");
     seconds.ifPresent(StoredChat::requireSensible);
-    outbox.send(chat -> chat.publish(group, user, text, seconds));
-  }
-
-  @Override
-  public void publish(String group, String author, String text, Optional<Long> seconds) {
-    long id = lastId(group) + 1;
-    store.own("last id").put(EMPTY, Rows.key(id));
-    var message = new Message(group, id, author, text, seconds.map(clock.instant()::plusSeconds));
-    boolean isBehindAnother = unsent().get(Rows.key(id - 1)) != null;
-    if (isBehindAnother || !reachesAll(message, "")) {
-      unsent().put(Rows.key(id), messageCodec.encode(message));
-    }
-  }
-
-  @Override
-  public void spread(String group, long id, String firstMember) {
-    byte[] row = unsent().get(Rows.key(id));
-    if (row != null && reachesAll(messageCodec.decode(row), firstMember)) {
-      unsent().delete(Rows.key(id));
-      if (id < lastId(group)) {
-        outbox.send(chat -> chat.spread(group, id + 1, ""));
-      }
-    }
-  }
-
-  /** Sends it to as many members as one write can, and leaves any others to a further step. */
-  private boolean reachesAll(Message message, String firstMember) {
-    int step = STEP_BYTES / (messageCodec.encode(message).length + 2 * MAX_NAME_BYTES);
-    List<String> members = namesIn("members", firstMember, step + 1);
-    for (String member : members.subList(0, Math.min(step, members.size()))) {
-      outbox.send(chat -> chat.deliver(member, message));
-    }
-    if (members.size() > step) {
-      outbox.send(chat -> chat.spread(message.group(), message.id(), members.get(step)));
-    }
-    return members.size() <= step;
+    groups.send(it -> it.publish(group, user, text, seconds));
   }
 
   @Override
@@ -133,7 +84,7 @@ public final class StoredChat implements Chat {
                       until,
                       it -> it.expire(user, group, message.id())));
       var receipt = new Receipt(group, message.id(), user, false);
-      outbox.send(chat -> chat.acknowledge(message.author(), receipt));
+      users.send(chat -> chat.acknowledge(message.author(), receipt));
     }
   }
 
@@ -143,7 +94,7 @@ public final class StoredChat implements Chat {
     if (row != null) {
       var receipt = new Receipt(group, id, user, true);
       events.emit(new News(Optional.empty(), Optional.empty(), Optional.of(receipt)));
-      outbox.send(chat -> chat.acknowledge(messageCodec.decode(row).author(), receipt));
+      users.send(chat -> chat.acknowledge(messageCodec.decode(row).author(), receipt));
     }
   }
 
@@ -182,13 +133,13 @@ public final class StoredChat implements Chat {
   @Override
   public void postScheduled(String user, String timer, String group, String text) {
     requireMember(group);
-    outbox.send(chat -> chat.publish(group, user, text, Optional.empty()));
+    groups.send(it -> it.publish(group, user, text, Optional.empty()));
   }
 
   @Override
   public void deleteAccount(String user) {
-    for (String group : namesIn("groups")) {
-      outbox.send(chat -> chat.setMember(group, user, false));
+    for (String group : Names.in(store.own("groups"), "", Integer.MAX_VALUE)) {
+      groups.send(it -> it.setMember(group, user, false));
     }
     store.eraseKey();
   }
@@ -199,7 +150,7 @@ public final class StoredChat implements Chat {
     messagesOf(group)
         .ascend(
             Rows.key(afterId + 1),
-            END,
+            Names.END,
             (id, row) -> page.add(messageCodec.decode(row)) && page.size() < 100);
     return page;
   }
@@ -210,17 +161,6 @@ public final class StoredChat implements Chat {
     receiptsOf(group)
         .ascend(bytes(id + " "), bytes(id + "!"), (key, row) -> all.add(receiptCodec.decode(row)));
     return all;
-  }
-
-  @Override
-  public long lastId(String group) {
-    byte[] row = store.own("last id").get(EMPTY);
-    return row == null ? 0 : Rows.number(row);
-  }
-
-  /** A group's posts that some members have yet to be sent. They go one after the other. */
-  private Rows unsent() {
-    return store.own("unsent");
   }
 
   private Rows messagesOf(String group) {
@@ -252,24 +192,5 @@ public final class StoredChat implements Chat {
     if (bytes(text).length > limit) {
       throw new IllegalArgumentException(what + " may take at most " + limit + " bytes");
     }
-  }
-
-  private List<String> namesIn(String table) {
-    return namesIn(table, "", Integer.MAX_VALUE);
-  }
-
-  private List<String> namesIn(String table, String first, int limit) {
-    List<String> names = new ArrayList<>();
-    store
-        .own(table)
-        .ascend(
-            bytes(first),
-            END,
-            (name, row) -> names.add(new String(name, UTF_8)) && names.size() < limit);
-    return names;
-  }
-
-  private static byte[] bytes(String name) {
-    return name.getBytes(UTF_8);
   }
 }

@@ -40,7 +40,7 @@ public final class Crowd implements Application<Chat> {
 
   @Override
   public void act(Actor<Chat> actor) {
-    actor.service().lastId(GROUP);
+    actor.service(Groups.class).lastId(GROUP);
   }
 
   @Override

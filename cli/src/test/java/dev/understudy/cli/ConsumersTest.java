@@ -269,11 +269,11 @@ class ConsumersTest {
     String[] javac =
         Stream.concat(
                 Stream.of("-parameters", "-proc:none", "-d", classes.toString()),
-                Stream.of("Chat", "StoredChat", "Pusher")
+                Stream.of("Chat", "StoredChat", "Groups", "StoredGroups", "Names", "Pusher")
                     .map(name -> "../examples/chat/src/main/java/chat/" + name + ".java"))
             .toArray(String[]::new);
     assertEquals(0, ToolProvider.getSystemJavaCompiler().run(null, null, null, javac));
-    start("chat.StoredChat", classes);
+    start("chat.StoredChat,chat.StoredGroups", classes);
 
     BlockingQueue<String> pushes = new LinkedBlockingQueue<>();
     AtomicBoolean answers = new AtomicBoolean();

@@ -3,7 +3,11 @@ package dev.understudy.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.api.Key;
+import dev.understudy.api.Rows;
 import dev.understudy.api.Setting;
+import dev.understudy.api.Store;
+import dev.understudy.api.Write;
 import dev.understudy.workload.scenario.Scenario;
 import java.time.Clock;
 import java.time.Instant;
@@ -18,6 +22,7 @@ import java.util.GregorianCalendar;
 import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -157,6 +162,40 @@ public class RealClockTest {
   @Test
   void andItsKeysAreUndecided() {
     assertUndecided(run(CountsInAStaticField.class, Map.of()));
+  }
+
+  interface Sums {
+    @Write
+    long add(@Key String user, int amount);
+  }
+
+  static final class CachesItsRows implements Sums {
+    private static final Map<String, Long> CACHE = new ConcurrentHashMap<>();
+
+    private final Store store;
+
+    CachesItsRows(Store store) {
+      this.store = store;
+    }
+
+    @Override
+    public long add(String user, int amount) {
+      Rows rows = store.own("sum");
+      byte[] row = rows.get(Rows.key(0));
+      long sum = CACHE.getOrDefault(user, row == null ? 0 : Rows.number(row)) + 1 + amount;
+      CACHE.put(user, sum);
+      rows.put(Rows.key(0), Rows.key(sum));
+      return sum;
+    }
+  }
+
+  @Test
+  void aStaticCacheIsToldWhatDiffered() {
+    String told = run(CachesItsRows.class, Map.of()).firstViolation();
+    assertTrue(
+        told.matches(
+            ".* call 1 of u0, add\\[\\d+], gave \\d+, but \\d+ when the same calls ran again from no data\\. The calls change the static CachesItsRows\\.CACHE\\. .*"),
+        told);
   }
 
   @Test

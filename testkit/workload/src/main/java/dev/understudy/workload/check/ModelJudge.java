@@ -5,8 +5,6 @@ import dev.understudy.client.Outcome;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.call.CallPeek;
 import dev.understudy.service.schema.Signature;
-import dev.understudy.workload.clock.ShiftedCopy;
-import dev.understudy.workload.clock.ShiftedTime;
 import dev.understudy.workload.history.Request;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -17,7 +15,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +28,6 @@ final class ModelJudge implements Judge {
 
   /** Most searches with guessed deliveries fail, until the guesses are right. */
   private static final long SPARE_WORK_ON_A_GUESS = 5_000;
-
-  /** A coin that the service tosses may fall the same way twice. */
-  private static final int REPEATS = 16;
 
   /** Where the true ones are not known. They explain any service that does not use them. */
   static final Reruns.Inputs GUESSED_INPUTS = new Reruns.Inputs(0, 0, 0);
@@ -179,10 +173,14 @@ final class ModelJudge implements Judge {
   }
 
   private @Nullable Finding explained(@Nullable Finding finding, Trial trial) {
-    if (finding != null && finding.certain() && varies(trial)) {
-      return undecided(
-          finding,
-          "the system's time or the service's own randomness, or on a static field, since the same calls come out differently when they run again. Take the given Clock or RandomGenerator, or return false from isOwnModel()");
+    String variation = finding != null && finding.certain() ? variationIn(trial) : null;
+    if (finding != null && variation != null) {
+      return new Finding(
+          finding.key(),
+          false,
+          "undecided: the answers may depend on the system's time or the service's own randomness, or on a static field, since %s. Keep nothing from the store in a static field, take the given Clock or RandomGenerator, or return false from isOwnModel()"
+              .formatted(variation),
+          List.of());
     }
     return finding == null || !finding.certain()
         ? finding
@@ -199,38 +197,13 @@ final class ModelJudge implements Judge {
         finding.key(), false, "undecided: this answer may depend on " + cause, finding.requests());
   }
 
-  /** Whether those calls, in one order, give other results or states at another real time. */
-  private boolean varies(Trial trial) {
-    BoundService shifted;
-    try {
-      shifted = ShiftedCopy.of(service);
-    } catch (LinkageError | IllegalArgumentException boundToItsLoader) {
-      return false;
-    }
-    List<Step> steps =
+  private @Nullable String variationIn(Trial trial) {
+    List<Request> calls =
         Stream.concat(trial.answered.stream(), trial.unanswered.stream())
-            .sorted(Comparator.comparingLong(step -> step.request.startNanos()))
+            .map(Step::request)
+            .sorted(Comparator.comparingLong(Request::startNanos))
             .toList();
-    long first = digestOfRun(shifted, trial.key, steps);
-    boolean differs =
-        (ShiftedCopy.mayDifferFrom(service) && digestOfRun(service, trial.key, steps) != first)
-            || IntStream.range(0, REPEATS)
-                .anyMatch(any -> digestOfRun(shifted, trial.key, steps) != first);
-    return ShiftedTime.takeUnshiftedRead() || differs;
-  }
-
-  private long digestOfRun(BoundService code, String key, List<Step> steps) {
-    ModelStore store = new ModelStore(key);
-    ModelInstance machine = new ModelInstance(code, store, () -> {}, reruns.watcher(), new byte[0]);
-    long digest = 0;
-    for (Step step : steps) {
-      byte[] result =
-          step.method.write()
-              ? machine.write(step.command, GUESSED_INPUTS)
-              : machine.read(step.command);
-      digest = ModelStore.hash(digest + store.hash(), result == null ? new byte[0] : result);
-    }
-    return ModelStore.hash(digest, machine.saved());
+    return new RepeatedRuns(service, reruns.watcher(), trial.key, calls).difference();
   }
 
   /** What all the orders that are tried for one key share. */

@@ -3,8 +3,10 @@ package dev.understudy.workload.check;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The outcome of checking a history.
@@ -38,6 +40,15 @@ public record Verdict(long requests, List<Finding> findings, long unreadKeys) {
   /** Keys with no contradiction found, but no order found either. */
   public long undecidedKeys() {
     return findings.stream().filter(finding -> !finding.certain()).count();
+  }
+
+  /** Why one of those is, or null if there is none. */
+  public @Nullable String undecidedExample() {
+    return findings.stream()
+        .filter(finding -> !finding.certain())
+        .min(Comparator.comparing(Finding::key))
+        .map(Finding::toString)
+        .orElse(null);
   }
 
   /** The same with the findings of only some of the keys. */

@@ -250,6 +250,7 @@ public final class Load {
     Measurements all = new Measurements();
     drivers.values().stream().map(LoadDriver::meter).distinct().forEach(meter -> meter.addTo(all));
     return report(all, lastRound)
+        .withUndecided(checked.undecidedExample())
         .with("requests_checked", checked.requests())
         .with(ReportNumbers.UNDECIDED_KEYS, checked.undecidedKeys())
         .with(ReportNumbers.UNREAD_KEYS, unreadKeys())

@@ -42,12 +42,18 @@ final class Gaps {
     return failing(numbers, limited).map(Gap::name).findFirst().orElse(null);
   }
 
-  static List<String> describe(Function<String, @Nullable Double> numbers, Set<String> limited) {
+  static List<String> describe(
+      Function<String, @Nullable Double> numbers,
+      Set<String> limited,
+      @Nullable String undecidedExample) {
     return failing(numbers, limited)
         .map(
             gap ->
                 "incomplete: %s %s. If that is meant, give %s a limit in [expect]"
-                    .formatted(gap.in(numbers), gap.meaning, gap.name))
+                        .formatted(gap.in(numbers), gap.meaning, gap.name)
+                    + (undecidedExample != null && gap.name.equals(ReportNumbers.UNDECIDED_KEYS)
+                        ? ". One is " + undecidedExample
+                        : ""))
         .toList();
   }
 

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class Report {
   private static final String LONGEST_BY_SECOND = "longest_write_wait_ms_by_s";
   private static final String WRITES_BY_SECOND = "write_us_by_s";
+  private static final String UNDECIDED_EXAMPLE = "undecided_example";
   private static final String TIMELINES = "timelines";
   private static final String FOR_MERGE = "for_merge";
   private static final ObjectMapper JSON = new ObjectMapper();
@@ -94,7 +95,9 @@ public final class Report {
   /** The broken promises, then the broken expectations; or else what the run left unchecked. */
   public List<String> violations() {
     List<String> breaches = breaches();
-    return breaches.isEmpty() ? Gaps.describe(this::number, expect.keySet()) : breaches;
+    return breaches.isEmpty()
+        ? Gaps.describe(this::number, expect.keySet(), text(UNDECIDED_EXAMPLE))
+        : breaches;
   }
 
   /** If it fails only for what it left unchecked, the name of the first such number. */
@@ -154,6 +157,11 @@ public final class Report {
     return with(TIMELINES, faults.timelines(waits.moments, steps));
   }
 
+  /** Adds why one key was left undecided, if any was. */
+  public Report withUndecided(@Nullable String example) {
+    return example == null ? this : with(UNDECIDED_EXAMPLE, example);
+  }
+
   /** Adds promises that checkers found broken. */
   public Report withViolations(List<String> more) {
     return new Report(
@@ -191,7 +199,7 @@ public final class Report {
     StringBuilder text = new StringBuilder();
     values
         .propertyStream()
-        .filter(entry -> !entry.getValue().isArray())
+        .filter(entry -> !entry.getValue().isArray() && !entry.getKey().equals(UNDECIDED_EXAMPLE))
         .forEach(
             entry ->
                 text.append(
