@@ -78,6 +78,7 @@ One file for each design decision: the problem, the options tried with their num
 ## Services and stores
 
 - [Binding a class to bytes](service-binding.md)
+- [Several services in one deployment](several-services.md)
 - [Keeping a heap service's replicas alike](heap-replicas.md)
 - [The cost of applying](applying.md)
 - [The disk store](disk-store.md)
