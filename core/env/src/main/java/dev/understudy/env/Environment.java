@@ -80,14 +80,6 @@ public interface Environment {
   }
 
   /**
-   * Lets offloaded work make such reads side by side, and waits for as long as they are quick.
-   * Returns whether all have ended. If not, each may be running, may run later, or never.
-   */
-  default boolean readTogether(List<? extends Runnable> reads) {
-    return false;
-  }
-
-  /**
    * Leaves the work that is running to finish by itself, and goes on with the rest on a new thread.
    * The caller must keep that work from returning meanwhile. Emulated work is never seen running.
    *

@@ -24,11 +24,6 @@ public record OnWorker(Environment loop, int first) implements Environment {
   }
 
   @Override
-  public boolean readTogether(List<? extends Runnable> reads) {
-    return loop.readTogether(reads);
-  }
-
-  @Override
   public <T> void offloadBulk(Supplier<T> work, Consumer<T> then) {
     loop.offloadBulk(work, then);
   }

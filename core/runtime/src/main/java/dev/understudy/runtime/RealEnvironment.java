@@ -217,14 +217,6 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   }
 
   @Override
-  public boolean readTogether(List<? extends Runnable> reads) {
-    return directory != null
-        && !directory.isSlowToRead()
-        && readThreads.runAll(
-            reads.stream().<Runnable>map(read -> () -> loop.guard(read)).toList());
-  }
-
-  @Override
   public <T> void offloadBulk(Supplier<T> work, Consumer<T> then) {
     runOn(bulkWorker, work, then);
   }

@@ -33,7 +33,7 @@ public interface PartitionCalls {
    * Completes the entry that a primary will log next. The write runs here, and later calls see its
    * changes although they are not committed. Callbacks come in order, and none comes once the term
    * or the state has ended. A write that a later entry {@linkplain Entry#carried carries} gets an
-   * empty one.
+   * empty one. So does one that waits for the disk, if it is {@link PartitionState.Movable}.
    */
   void run(Entry draft, Completed then);
 
@@ -41,7 +41,8 @@ public interface PartitionCalls {
   void endTerm();
 
   /**
-   * Runs a read after everything given so far. It is answered once all that it saw has been given
+   * Runs a read after everything given so far, but for other keys' calls that wait for the disk.
+   * It is answered once all that it saw has been given
    * to be applied, or with {@code NOT_PRIMARY} if the term ends first.
    */
   void read(byte[] command, Answer answer);

@@ -1,5 +1,6 @@
 package dev.understudy.state;
 
+import dev.understudy.protocol.Write;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Entry;
 import java.util.function.Consumer;
@@ -48,11 +49,31 @@ public interface PartitionState extends ReplicatedState, PartitionCalls {
     default Growth growth() {
       return Growth.ANY;
     }
+
+    /** Null if the write must keep its index. It then waits for the disk on the worker. */
+    default @Nullable Movable movable() {
+      return null;
+    }
+  }
+
+  /** Lets a write give up its index while it waits for the disk, so that later ones can pass it. */
+  interface Movable {
+    /** The write has given up that index. Returns who is to take its entry from now on. */
+    Completed onParked(long index);
+
+    /** Takes the empty entry for such an index. It comes in order with the completed ones. */
+    void acceptStandIn(Entry standIn);
+
+    /** Gives the write the next index, or else null if it is not to run. */
+    @Nullable Entry renumber(Write write);
   }
 
   /** Takes the outcome of a write or read. */
   @FunctionalInterface
   interface Answer extends Waiter {
     void accept(CallMessage.Status status, byte[] result);
+
+    /** The read waits for the disk, and later ones may be answered before it. */
+    default void onParked() {}
   }
 }

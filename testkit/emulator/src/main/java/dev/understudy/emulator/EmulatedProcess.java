@@ -257,11 +257,6 @@ final class EmulatedProcess implements Environment {
   }
 
   @Override
-  public boolean readTogether(List<? extends Runnable> reads) {
-    return workers.readTogether(reads);
-  }
-
-  @Override
   public long[] busyNanos() {
     return LongStream.concat(LongStream.of(loopNanos), workers.busyNanos()).toArray();
   }

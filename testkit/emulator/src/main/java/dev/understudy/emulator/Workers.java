@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 
 /** A process's workers. Each draws its own delays, so their work interleaves in every order. */
 final class Workers {
-  private static final int READERS = 16;
+  private static final int READERS = 64;
   private static final int BULK = -2;
 
   private final List<Worker> readers = new ArrayList<>(0);
@@ -18,7 +18,6 @@ final class Workers {
   private final Worker bulk;
   private Worker running;
   private int runningNumber;
-  private boolean wasPatient;
   private int lastReader;
 
   Workers(EmulatedProcess process) {
@@ -48,16 +47,6 @@ final class Workers {
     Worker reader =
         readers.stream().filter(Worker::isFree).findFirst().orElse(readers.get(lastReader));
     offload(reader, Machine.READER, work, then);
-  }
-
-  /** On a disk that is not slowed, every other wait is given up after its first read. */
-  boolean readTogether(List<? extends Runnable> reads) {
-    if (process.machine.workerDelayNanos + process.machine.blockingReadNanos > 0) {
-      return false;
-    }
-    wasPatient = !wasPatient;
-    reads.subList(0, wasPatient ? reads.size() : 1).forEach(Runnable::run);
-    return wasPatient;
   }
 
   /** Blocks the running worker, if it is slowed. */

@@ -145,10 +145,6 @@ public final class DataDirectory implements Storage {
     return reads;
   }
 
-  public boolean isSlowToRead() {
-    return reads.times.isDeviceSlow(System.nanoTime());
-  }
-
   private Path routeTo(String name) {
     return route.resolve(name);
   }

@@ -16,10 +16,7 @@ import java.util.stream.IntStream;
  */
 public final class ReadThreads implements Executor {
   /** Enough to keep a solid-state disk busy. */
-  private static final int COUNT = 16;
-
-  /** If no read ends for so long, a worker has better things to do than wait. */
-  private static final long PATIENCE_MILLIS = 10;
+  private static final int COUNT = 64;
 
   private final List<Worker> threads;
   private final AtomicIntegerArray unfinished = new AtomicIntegerArray(COUNT);
@@ -42,36 +39,9 @@ public final class ReadThreads implements Executor {
             });
   }
 
-  /** Returns whether all have ended. A thread takes several, which saves waking others. */
-  public boolean runAll(List<? extends Runnable> reads) {
-    Queue<Runnable> left = new ConcurrentLinkedQueue<>(reads);
-    CountDownLatch open = new CountDownLatch(reads.size());
-    for (int woken = 0; woken < COUNT && 2 * woken < reads.size(); woken++) {
-      execute(
-          () -> {
-            for (Runnable read = left.poll(); read != null; read = left.poll()) {
-              read.run();
-              open.countDown();
-            }
-          });
-    }
-    try {
-      for (long before = Long.MAX_VALUE; open.getCount() < before; ) {
-        before = open.getCount();
-        if (open.await(PATIENCE_MILLIS, TimeUnit.MILLISECONDS)) {
-          return true;
-        }
-      }
-    } catch (InterruptedException ignored) {
-      // A service's method may leave its thread's flag set.
-    }
-    left.clear();
-    return false;
-  }
-
   private int leastBusy() {
     int least = 0;
-    for (int other = 1; other < COUNT; other++) {
+    for (int other = 1; other < COUNT && unfinished.get(least) > 0; other++) {
       least = unfinished.get(other) < unfinished.get(least) ? other : least;
     }
     return least;

@@ -53,7 +53,7 @@ final class ReadTimes {
     return evenAtNanos.get()[0] > nowNanos + FREE_DEBT_NANOS || isDeviceSlow(nowNanos);
   }
 
-  boolean isDeviceSlow(long nowNanos) {
+  private boolean isDeviceSlow(long nowNanos) {
     return usualNanos > SLOW_NANOS && nowNanos - judgedAtNanos < MEMORY_NANOS;
   }
 }

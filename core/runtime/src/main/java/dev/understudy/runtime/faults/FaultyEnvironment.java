@@ -129,11 +129,6 @@ public final class FaultyEnvironment implements Environment {
   }
 
   @Override
-  public boolean readTogether(List<? extends Runnable> reads) {
-    return real.readTogether(reads);
-  }
-
-  @Override
   public <T> void offloadBulk(Supplier<T> work, Consumer<T> then) {
     real.offloadBulk(work, then);
   }

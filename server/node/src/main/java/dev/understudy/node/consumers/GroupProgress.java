@@ -316,6 +316,11 @@ final class GroupProgress {
                 .encode());
   }
 
+  /** A system command has run under a later index than it was given. */
+  void onRenumbered(long givenIndex, long index) {
+    savingIndex = savingIndex == givenIndex ? index : savingIndex;
+  }
+
   /** The entry of some group's position has been committed. */
   void onSaveEnded(long index, boolean ran) {
     if (index != savingIndex) {

@@ -161,7 +161,11 @@ final class PartitionGroups implements SystemWork {
   }
 
   @Override
-  public void onSystemOutcome(Entry own, long index) {}
+  public void onSystemOutcome(Entry own, long index) {
+    if (own.index() != index) {
+      groups.forEach(group -> group.onRenumbered(own.index(), index));
+    }
+  }
 
   @Override
   public void onApplied(long index) {

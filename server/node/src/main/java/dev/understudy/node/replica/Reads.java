@@ -27,7 +27,7 @@ final class Reads {
   private final Primary primary;
   private final Slots<Taken>.Queue waiting;
 
-  /** Those that the state has, oldest first. */
+  /** Those that the state has, oldest first, unless they have had to wait for the disk. */
   private final Slots<Taken>.Queue running;
 
   Reads(LedPartition led) {
@@ -133,6 +133,10 @@ final class Reads {
     private final long takenNanos;
     private final long point;
     private @Nullable Taken nextTwin;
+    private boolean wasParked;
+
+    /** How long it has waited for the disk. */
+    long diskNanos;
 
     Taken(Caller caller, ReadRequest request, int weight, long takenNanos, long point) {
       this.caller = caller;
@@ -153,8 +157,25 @@ final class Reads {
     }
 
     @Override
+    public void onParked() {
+      leaveRunning();
+      wasParked = true;
+    }
+
+    private void leaveRunning() {
+      if (!wasParked) {
+        running.remove(this);
+      }
+    }
+
+    @Override
+    public void onWaitedForDisk(long nanos) {
+      diskNanos += nanos;
+    }
+
+    @Override
     public void accept(Status status, byte[] result) {
-      running.remove(this);
+      leaveRunning();
       answer(status, result);
       boolean dropped = nextTwin != null && status == Status.OK && DroppedResults.is(result);
       for (Taken twin = nextTwin, next; twin != null; twin = next) {

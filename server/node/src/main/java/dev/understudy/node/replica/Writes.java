@@ -1,5 +1,7 @@
 package dev.understudy.node.replica;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
 import dev.understudy.env.Slots;
 import dev.understudy.node.link.NodeClock;
 import dev.understudy.node.link.RunTimes;
@@ -92,6 +94,11 @@ public final class Writes {
 
   private final ArrayDeque<Taken> unnumbered = new ArrayDeque<>(0);
 
+  /** Those that wait for the disk. They have no index, and are not among the open ones. */
+  private final Set<Taken> parked = new LinkedHashSet<>(0);
+
+  private int parkedSystemWrites;
+
   /**
    * A retry of one of these waits for its answer. Logging it too would add to the load on links or
    * disks that are already behind.
@@ -130,7 +137,7 @@ public final class Writes {
     long now = led.node.parts.clock().turnNanos();
     byte[] command = request.write().command();
     int weight = Admission.weightOf(command);
-    long waitedNanos = open.isEmpty() ? 0 : now - open.oldest().takenNanos;
+    long waitedNanos = open.isEmpty() ? 0 : now - open.oldest().openNanos;
     Id id = waitedNanos >= SLOW_NANOS ? Id.of(request.write()) : null;
     Taken original = id == null ? null : takenWhileSlow.get(id);
     boolean stuck =
@@ -211,7 +218,7 @@ public final class Writes {
 
   /** As {@link SystemWork#idleUntilMillis}. A heap service's partition is on the heap anyway. */
   long idleUntilMillis() {
-    if (lastNumberedIndex > led.commitIndex() || led.node.enabledVersion != Versions.UNNAMED) {
+    if (lastNumberedIndex > led.commitIndex() || parkedSystemWrites > 0 || led.node.enabledVersion != Versions.UNNAMED) {
       return 0;
     }
     return Arrays.stream(works)
@@ -368,15 +375,16 @@ public final class Writes {
   }
 
   private void run(@Nullable Write write, PartitionState.Completed then) {
+    led.state.run(draftOf(write), then);
+  }
+
+  private Entry draftOf(@Nullable Write write) {
     NodeClock clock = led.node.parts.clock();
     long nowMillis = clock.turnNanos() / 1_000_000;
     long elapsedMillis = nowMillis - lastNumberedMillis;
     lastNumberedMillis = nowMillis;
     mayHoldIds = true;
-
-    led.state.run(
-        new Entry(primary.term, ++lastNumberedIndex, clock.wallMillis(), elapsedMillis, write),
-        then);
+    return new Entry(primary.term, ++lastNumberedIndex, clock.wallMillis(), elapsedMillis, write);
   }
 
   private void onRan(Entry entry) {
@@ -441,7 +449,7 @@ public final class Writes {
 
   /** When the oldest numbered write was taken, or 0 if there is none. */
   public long oldestNanos() {
-    return open.isEmpty() || open.oldest().index == 0 ? 0 : open.oldest().takenNanos;
+    return open.isEmpty() || open.oldest().index == 0 ? 0 : open.oldest().openNanos;
   }
 
   boolean hasLightCaller() {
@@ -494,15 +502,22 @@ public final class Writes {
       boolean logged = taken.index != 0 && taken.index <= lastLoggedIndex;
       taken.redirect(logged ? Status.UNCERTAIN : Status.NOT_PRIMARY);
     }
+    List<Taken> neverRun = List.copyOf(parked);
+    parked.clear();
+    neverRun.forEach(taken -> taken.redirect(Status.NOT_PRIMARY));
   }
 
   private Taken removeOldest() {
     Taken first = open.removeOldest();
     led.countWrites(-1);
-    if (first.id != null) {
-      takenWhileSlow.remove(first.id);
-    }
+    forgetId(first);
     return first;
+  }
+
+  private void forgetId(Taken ended) {
+    if (ended.id != null) {
+      takenWhileSlow.remove(ended.id);
+    }
   }
 
   public boolean mayGrow() {
@@ -513,7 +528,7 @@ public final class Writes {
     return primary.followers.growth(led.node.parts.state().space().room());
   }
 
-  private final class OwnEntries implements PartitionState.Completed {
+  private class OwnEntries implements PartitionState.Completed, PartitionState.Movable {
     @Override
     public void accept(Entry entry) {
       onCompleted(entry);
@@ -523,9 +538,54 @@ public final class Writes {
     public Growth growth() {
       return Writes.this.growth();
     }
+
+    @Override
+    public PartitionState.Movable movable() {
+      return this;
+    }
+
+    @Override
+    public PartitionState.Completed onParked(long index) {
+      parkedSystemWrites++;
+      return new MovedOwnEntry(index);
+    }
+
+    @Override
+    public void acceptStandIn(Entry standIn) {
+      onCompleted(standIn);
+    }
+
+    @Override
+    public @Nullable Entry renumber(Write write) {
+      return canRun() ? draftOf(write) : null;
+    }
   }
 
-  final class Taken implements PartitionState.Answer, PartitionState.Completed {
+  /** A system command that has waited for the disk. Its work knows it by its first index. */
+  private final class MovedOwnEntry extends OwnEntries {
+    private final long firstIndex;
+
+    MovedOwnEntry(long firstIndex) {
+      this.firstIndex = firstIndex;
+    }
+
+    @Override
+    public PartitionState.Completed onParked(long index) {
+      return this;
+    }
+
+    @Override
+    public void accept(Entry entry) {
+      parkedSystemWrites--;
+      Entry asFirst = new Entry(entry.term(), firstIndex, entry.wallMillis(), 0, entry.write());
+      onSystemOutcome(asFirst.withEffect(Objects.requireNonNull(entry.effect())), entry.index());
+      onRan(entry);
+      led.watch();
+    }
+  }
+
+  final class Taken
+      implements PartitionState.Answer, PartitionState.Completed, PartitionState.Movable {
     private final Caller caller;
     private final long tag;
     private final int weight;
@@ -537,6 +597,12 @@ public final class Writes {
     private @Nullable Write write;
     private @Nullable Id id;
     private @Nullable List<Taken> retries;
+
+    /** Since when it has been among the open ones, without a break. */
+    private long openNanos;
+
+    /** How long it has waited for the disk. */
+    long diskNanos;
 
     /** 0 until it is numbered. */
     private long index;
@@ -553,6 +619,7 @@ public final class Writes {
       isRestoreStep = SystemCommand.isIn(write);
       this.weight = weight;
       this.takenNanos = takenNanos;
+      openNanos = takenNanos;
     }
 
     @Override
@@ -573,6 +640,52 @@ public final class Writes {
     @Override
     public Growth growth() {
       return Writes.this.growth();
+    }
+
+    @Override
+    public PartitionState.Movable movable() {
+      return this;
+    }
+
+    @Override
+    public PartitionState.Completed onParked(long givenUp) {
+      open.remove(this);
+      led.countWrites(-1);
+      index = 0;
+      parked.add(this);
+      return this;
+    }
+
+    @Override
+    public void acceptStandIn(Entry standIn) {
+      onCompleted(standIn);
+    }
+
+    @Override
+    public void onWaitedForDisk(long nanos) {
+      diskNanos += nanos;
+    }
+
+    @Override
+    public @Nullable Entry renumber(Write again) {
+      if (!canRun()) {
+        // It is about to be sent elsewhere.
+        return null;
+      }
+      parked.remove(this);
+      if (!unnumbered.isEmpty() || !canDate()) {
+        forgetId(this);
+        accept(Status.OVERLOADED, new byte[0]);
+        return null;
+      }
+      Entry draft = draftOf(again);
+      index = draft.index();
+      openNanos = led.node.parts.clock().turnNanos();
+      open.add(this);
+      led.countWrites(1);
+      led.watch();
+      primary.commitWait.noteCaller();
+      return draft;
     }
 
     void addRetry(Taken retry) {

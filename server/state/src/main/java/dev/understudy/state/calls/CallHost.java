@@ -22,6 +22,15 @@ public final class CallHost {
   /** A write up to this size is not refused for what other partitions have yet to commit. */
   static final int SMALL_WRITE_BYTES = 64 << 10;
 
+  /** What a fetch is taken to bring into the cache. */
+  static final int FETCH_BYTES = 16 << 10;
+
+  /** Enough fetches to keep a disk busy. */
+  private static final long LEAST_PARKED_BYTES = 1 << 20;
+
+  /** That is a thousand fetches. More would only wait. */
+  private static final long MOST_PARKED_BYTES = 16 << 20;
+
   /** As a divisor of the room for changes. */
   private static final int STAGED_SHARE = 4;
 
@@ -45,6 +54,9 @@ public final class CallHost {
 
   /** What the calls that are running have read, in whole steps. */
   final AtomicLong readBytes = new AtomicLong();
+
+  /** What the {@link ParkedCalls} hold, with the blocks that are being fetched for them. */
+  final AtomicLong parkedBytes = new AtomicLong();
 
   /** The calls that were revoked and still run. Another like them would only strand a thread. */
   final List<RowCall> strays = new ArrayList<>(0);
@@ -133,6 +145,12 @@ public final class CallHost {
     }
     seat.call = call;
     return seat;
+  }
+
+  /** What is fetched must still be in the cache when its call runs again. */
+  boolean hasRoomToPark() {
+    long cacheShare = Math.max(LEAST_PARKED_BYTES, host.settings().cacheBytes() / 2);
+    return parkedBytes.get() < Math.min(MOST_PARKED_BYTES, cacheShare);
   }
 
   /** Past half of the limit, the rest is kept for partitions that hold nothing. */

@@ -1,5 +1,6 @@
 package dev.understudy.state.calls;
 
+import dev.understudy.state.PartitionState.Waiter;
 import dev.understudy.protocol.Effect;
 import dev.understudy.service.call.CallPeek;
 import dev.understudy.state.DiskStore;
@@ -14,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 /** One call on its way to the worker, through the service's code, and back. */
 abstract class CallJob extends StoreJob {
   /** Each repeats the work before it, so after so many a call waits for the disk on the worker. */
-  private static final int MOST_MISSES = 4;
+  private static final int MOST_MISSES = 16;
 
-  final Runner by;
+  Runner by;
   Request request;
   private final long deadlineNanos;
 
@@ -27,6 +28,14 @@ abstract class CallJob extends StoreJob {
   private boolean late;
 
   private byte misses;
+  private @Nullable Line line;
+
+  /** Whether the worker has left it for the {@link ParkedCalls}, and for which miss of its own. */
+  private boolean isSentBack;
+
+  private @Nullable Miss miss;
+  private long parkedNanos;
+  private ParkedCalls.@Nullable Queue resumedFrom;
 
   CallJob(StoreCalls calls, Runner by, Request request, long deadlineNanos) {
     super(calls);
@@ -39,6 +48,47 @@ abstract class CallJob extends StoreJob {
   abstract void onOutcome(Effect effect);
 
   abstract void deliver();
+
+  abstract Waiter waiter();
+
+  /** Whether it may wait for the disk among the {@link ParkedCalls}, and not on the worker. */
+  boolean mayBeParked() {
+    return true;
+  }
+
+  /** A write that is parked hands in an empty entry for its index, in the order of the indexes. */
+  void giveStandIn() {}
+
+  /** The same for one that has not been to the worker. */
+  void queueStandIn() {}
+
+  /** Goes to the worker again, unless its waiter has ended it. */
+  abstract boolean tryQueueAgain();
+
+  /** Its term has ended while it was parked. */
+  void onAbandoned() {}
+
+  final Line line() {
+    if (line == null) {
+      line = Line.of(request, calls.shared.host.service());
+    }
+    return line;
+  }
+
+  /** Only callers are refused, and none whose rows have been fetched in part. */
+  final boolean isRefusedForParking() {
+    return misses == 0 && !calls.shared.hasRoomToPark() && !line().equals(Line.SYSTEM);
+  }
+
+  void onParked(long nowNanos) {
+    parkedNanos = nowNanos;
+  }
+
+  final boolean tryResume(ParkedCalls.Queue from, long nowNanos) {
+    waiter().onWaitedForDisk(nowNanos - parkedNanos);
+    resumedFrom = from;
+    return tryQueueAgain();
+  }
 
   /** The outcome of a call that must not run, or null if it may. */
   @Nullable Effect screen(PartitionMachine machine) {
@@ -111,6 +161,10 @@ abstract class CallJob extends StoreJob {
   }
 
   private @Nullable Invocation prepare(PartitionMachine machine) {
+    if (by.isBehindAMiss(this)) {
+      isSentBack = true;
+      return null;
+    }
     if (request.isWrite()) {
       request = request.within(calls.growth());
     }
@@ -146,10 +200,17 @@ abstract class CallJob extends StoreJob {
   }
 
   private boolean mayMiss() {
-    return misses < MOST_MISSES && calls.shared.host.service().usesStore();
+    return misses < MOST_MISSES && mayBeParked() && calls.shared.host.service().usesStore();
   }
 
   private void onMiss(Miss missed) {
+    if (isRefusedForParking()) {
+      onOutcome(Runner.NO_ROOM);
+      return;
+    }
+    calls.shared.parkedBytes.addAndGet(CallHost.FETCH_BYTES);
+    by.close(line());
+    isSentBack = true;
     miss = missed;
     misses++;
   }
@@ -203,6 +264,26 @@ abstract class CallJob extends StoreJob {
     if (warning != null) {
       calls.shared.warn(warning);
     }
+    ParkedCalls.Queue from = resumedFrom;
+    if (isSentBack) {
+      onSentBack();
+    } else {
+      deliver();
+    }
+    if (from != null) {
+      from.onAwaited();
+    }
+  }
+
+  private void onSentBack() {
+    Miss own = miss;
+    isSentBack = false;
+    miss = null;
+    if (!by.isAbandoned()) {
+      calls.parked().onSentBack(this, own);
+      return;
+    }
+    calls.shared.parkedBytes.addAndGet(own == null ? 0 : -CallHost.FETCH_BYTES);
     deliver();
   }
 

@@ -64,6 +64,30 @@ final class CallToRead extends CallJob {
     }
   }
 
+  @Override
+  Answer waiter() {
+    return answer;
+  }
+
+  @Override
+  void onParked(long nowNanos) {
+    super.onParked(nowNanos);
+    answer.onParked();
+  }
+
+  /** What let it through still holds, since a later state has all that an earlier one had. */
+  @Override
+  boolean tryQueueAgain() {
+    by = calls.runner();
+    calls.shared.queue.add(this);
+    return true;
+  }
+
+  @Override
+  void onAbandoned() {
+    answer.accept(Status.NOT_PRIMARY, NOTHING);
+  }
+
   void send() {
     by.close(result.length);
     if (calls.isClosed() || sawIndex > (by.isAbandoned() ? 0 : calls.appliedIndex())) {

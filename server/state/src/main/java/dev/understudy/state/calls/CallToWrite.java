@@ -1,5 +1,6 @@
 package dev.understudy.state.calls;
 
+import dev.understudy.state.PartitionState.Movable;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.PartitionState.Completed;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A write that runs on its own, and comes back as an entry with its effect. */
 final class CallToWrite extends CallJob {
-  private final Completed then;
+  private Completed then;
   private final @Nullable Effect verdict;
   private @Nullable Entry ran;
 
@@ -42,6 +43,55 @@ final class CallToWrite extends CallJob {
             + (int) Objects.requireNonNull(ran).index()
             + then.warm()
             + super.warmOutcome();
+  }
+
+  @Override
+  Completed waiter() {
+    return then;
+  }
+
+  @Override
+  boolean mayBeParked() {
+    return then.movable() != null;
+  }
+
+  private Movable movable() {
+    return Objects.requireNonNull(then.movable());
+  }
+
+  @Override
+  void onParked(long nowNanos) {
+    super.onParked(nowNanos);
+    then = movable().onParked(request.entry().index());
+    calls.onRan(this);
+  }
+
+  @Override
+  void giveStandIn() {
+    movable().acceptStandIn(request.entry().standIn());
+  }
+
+  @Override
+  void queueStandIn() {
+    Entry standIn = request.entry().standIn();
+    calls.shared.queue.add(
+        track(),
+        () -> standIn,
+        same -> {
+          if (!by.isAbandoned()) {
+            movable().acceptStandIn(same);
+          }
+        });
+  }
+
+  @Override
+  boolean tryQueueAgain() {
+    Entry draft = movable().renumber(request.write());
+    if (draft != null) {
+      request = request.at(draft);
+      calls.queue(this);
+    }
+    return draft != null;
   }
 
   void reviewGrowth() {

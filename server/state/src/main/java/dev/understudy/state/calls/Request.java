@@ -47,6 +47,11 @@ public record Request(
     return new Request(logged, call, 0, call.length, SystemHandler.of(command), Growth.ANY);
   }
 
+  /** The same write under another index and time. */
+  Request at(Entry later) {
+    return new Request(later, bytes, offset, length, handler, growth);
+  }
+
   Request within(Growth allowed) {
     return allowed == growth ? this : new Request(draft, bytes, offset, length, handler, allowed);
   }

@@ -1,5 +1,7 @@
 package dev.understudy.state.calls;
 
+import java.util.Set;
+import java.util.HashSet;
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
@@ -57,6 +59,9 @@ final class Runner {
   /** Whether the last pending write may change what the partition is open for. */
   private boolean stepIsPending;
 
+  /** The lines in which a call has missed, until the loop has stopped sending their calls. */
+  private @Nullable Set<Line> closedLines;
+
   Runner(CallHost shared, int partition, Track track) {
     this.shared = shared;
     this.partition = partition;
@@ -84,6 +89,23 @@ final class Runner {
 
   boolean isAbandoned() {
     return abandoned;
+  }
+
+  /** Whether an earlier call of its line has missed, which the loop did not know yet. */
+  boolean isBehindAMiss(CallJob job) {
+    return closedLines != null && job.mayBeParked() && closedLines.contains(job.line());
+  }
+
+  void close(Line line) {
+    closedLines = closedLines == null ? new HashSet<>() : closedLines;
+    closedLines.add(line);
+  }
+
+  /** Returns whether no line is closed any more. */
+  boolean reopen(Line line) {
+    Objects.requireNonNull(closedLines).remove(line);
+    closedLines = closedLines.isEmpty() ? null : closedLines;
+    return closedLines == null;
   }
 
   /** The outcome of a request that must not run, or null if it may. */

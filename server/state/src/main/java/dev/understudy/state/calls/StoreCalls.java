@@ -43,6 +43,9 @@ public final class StoreCalls {
   private final Slots<CallToRead>.Queue held;
   private @Nullable Runner runner;
 
+  /** Null unless a call has missed in this term. */
+  private @Nullable ParkedCalls parked;
+
   /** Null unless a heap service has a runner. */
   private @Nullable SharedSaves saves;
 
@@ -76,6 +79,11 @@ public final class StoreCalls {
     /** The same, or null if that would have to read the disk. */
     default @Nullable PartitionMachine machineAtHand() {
       return machine();
+    }
+
+    /** What all its work is to wait for, if making that would wait for the disk. */
+    default @Nullable Miss missOfMachine() {
+      return null;
     }
 
     /** Says whether the call's rows may end it with a {@link Miss}. */
@@ -218,11 +226,24 @@ public final class StoreCalls {
     } else {
       CallToWrite call =
           new CallToWrite(this, runner(), Request.toWrite(draft, write), verdict, then);
-      forgetLastQueued();
-      lastQueued = shared.lastQueuedWrites.add(call);
-      call.reviewGrowth();
-      shared.queue.add(call);
+      if (parked == null || !parked.holds(call)) {
+        queue(call);
+      }
     }
+  }
+
+  void queue(CallToWrite call) {
+    forgetLastQueued();
+    lastQueued = shared.lastQueuedWrites.add(call);
+    call.reviewGrowth();
+    shared.queue.add(call);
+  }
+
+  ParkedCalls parked() {
+    if (parked == null) {
+      parked = new ParkedCalls(this);
+    }
+    return parked;
   }
 
   void onRan(CallToWrite call) {
@@ -252,10 +273,10 @@ public final class StoreCalls {
 
   public void read(byte[] command, Answer answer) {
     CallToRead read = new CallToRead(this, runner(), Request.toRead(command), answer);
-    if (shared.host.service().usesStore()) {
-      shared.queue.add(read);
-    } else {
+    if (!shared.host.service().usesStore()) {
       saves().addRead(read);
+    } else if (parked == null || !parked.holds(read)) {
+      shared.queue.add(read);
     }
   }
 
@@ -272,6 +293,11 @@ public final class StoreCalls {
       runner.abandon();
     }
     dismissRunner();
+    ParkedCalls abandoned = parked;
+    parked = null;
+    if (abandoned != null) {
+      abandoned.abandon();
+    }
     while (!held.isEmpty()) {
       held.removeOldest().send();
     }
@@ -296,7 +322,7 @@ public final class StoreCalls {
     return closed;
   }
 
-  private Runner runner() {
+  Runner runner() {
     if (runner == null) {
       runner = new Runner(shared, partition, track);
       shared.running.add(this);

@@ -20,11 +20,11 @@ public abstract class StoreJob implements WorkQueue.Task {
   /** A longer one has probably met a pause of the whole process. */
   private static final long MOST_COUNTED_NANOS = 50_000_000;
 
-  /** How many of its likely reads another call's fetch has made. */
-  public byte guessedReads;
-
   final StoreCalls calls;
-  @Nullable Miss miss;
+
+  /** What the whole partition is to wait for. */
+  private @Nullable Miss miss;
+
   private final Track track;
   private @Nullable String damage;
   private DiskStore.@Nullable Failure failedRead;
@@ -86,7 +86,7 @@ public abstract class StoreJob implements WorkQueue.Task {
   public abstract @Nullable Request request();
 
   /** A guess at the first group that it will use, or an empty name. */
-  public byte[] likelyGroup() {
+  private byte[] likelyGroup() {
     Request request = request();
     return request == null || request.length() == 0
         ? NOTHING
@@ -120,7 +120,15 @@ public abstract class StoreJob implements WorkQueue.Task {
       stampNanos = now;
     }
     try {
-      return calls.isClosed() || calls.backing.damage() != null ? null : begin(calls.machine());
+      if (calls.isClosed() || calls.backing.damage() != null) {
+        return null;
+      }
+      Miss lacking = calls.backing.missOfMachine();
+      if (lacking != null) {
+        miss = lacking;
+        return null;
+      }
+      return begin(calls.machine());
     } catch (DiskStore.Failure failure) {
       onFailure(failure);
       return null;
@@ -180,9 +188,11 @@ public abstract class StoreJob implements WorkQueue.Task {
       calls.backing.onDamaged(damage);
     } else if (failedRead != null) {
       calls.backing.onFailedRead(failedRead);
+      failedRead = null;
     }
     if (longNanos > 0) {
       calls.shared.host.events().onLongCall(calls.partition, longNanos);
+      longNanos = 0;
     }
     report();
   }

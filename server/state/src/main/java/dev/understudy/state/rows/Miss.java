@@ -1,7 +1,5 @@
 package dev.understudy.state.rows;
 
-import java.util.List;
-
 /**
  * Ends a call whose rows are on the disk, so that the worker need not wait for them. The call runs
  * again once they have been fetched. It is an error, so that services do not catch it by chance.
@@ -13,15 +11,9 @@ public abstract class Miss extends Error {
     super("needs rows from the disk, and will run again", null, false, false);
   }
 
-  /** Has the read also bring that row of its partition. */
-  public abstract void expect(byte[] group, byte[] key);
+  /** Has the read also bring that row of its partition. It is for the worker. */
+  public void expect(byte[] group, byte[] key) {}
 
-  /**
-   * What {@link #fetch} does, for other threads. Each acts once, however often it is run. With
-   * none, only {@link #fetch} will do.
-   */
-  public abstract List<? extends Runnable> reads();
-
-  /** Starts the read, and calls back however it ends. Both happen on the loop. */
+  /** Starts the read, and calls back in a later turn however it ends. Both happen on the loop. */
   public abstract void fetch(Runnable done);
 }

@@ -4,81 +4,65 @@ import dev.understudy.env.Environment;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.rows.Miss;
 import dev.understudy.state.runs.block.CachedReader;
+import dev.understudy.state.runs.file.Catalog;
+import dev.understudy.state.runs.file.Run;
+import dev.understudy.state.runs.file.StoredRuns;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a read that has missed the cache once more, beside the worker, which brings its blocks in.
- * The partition's tasks wait meanwhile, so its layers stay as they are.
+ * The partition goes on meanwhile, so it reads only runs, whose files it holds. It brings no
+ * answer: the call runs again on the layers of that moment.
  */
 @SuppressWarnings("serial") // It never leaves the process.
 final class ColdRead extends Miss {
   /** Waking a thread costs as much as several reads that turn out to be cached. */
   private static final int READS_IN_A_ROW = 6;
 
-  final GroupRows group;
-
-  /** What the call wanted, if that was its first read and of one row. */
-  final byte @Nullable [] firstKey;
-
-  /** 1 if the call ascended, -1 if it descended, and 0 if it wanted one row. */
-  final int step;
-
-  private final RunWorker worker;
-
-  /** The call's own, and then the guesses. */
-  private final List<Read> reads = new ArrayList<>();
-
-  /** The hashes of the groups that it reads, changed for each of their ends. */
-  private final Set<Integer> covered = new HashSet<>();
-
+  private final Layers layers;
+  private final List<Plan> plans = new ArrayList<>(1);
   private int partsLeft;
 
-  ColdRead(GroupRows group, byte @Nullable [] firstKey, int step, Consumer<CachedReader> read) {
-    this.group = group;
-    this.firstKey = firstKey;
-    this.step = step;
-    worker = group.layers.worker;
-    reads.add(new Read(read));
-    covered.add(step < 0 ? ~group.hash : group.hash);
+  /** Work for a read thread, and all the runs that it may touch. */
+  record Read(Run[] runs, Consumer<CachedReader> work) {}
+
+  /** Says, on the loop, what to read of the newest runs. */
+  interface Plan {
+    Read in(StoredRuns stored);
+  }
+
+  ColdRead(Layers layers, Plan plan) {
+    this.layers = layers;
+    plans.add(plan);
   }
 
   @Override
   public void expect(byte[] name, byte[] key) {
-    expect(name, key, false, false);
-  }
-
-  /** Also reads that row of one of the partition's groups, and perhaps its ends. */
-  void expect(byte[] name, byte @Nullable [] key, boolean lowest, boolean highest) {
-    GroupRows other = new GroupRows(group.layers, name);
-    if (key != null && covered.add(other.hash)) {
-      reads.add(new Read(source -> other.fetchRow(key, source)));
-    }
-    if (lowest && covered.add(other.hash >>> 1)) {
-      reads.add(new Read(other::fetchLowest));
-    }
-    if (highest && covered.add(~other.hash)) {
-      int rows = worker.likelyRows(true);
-      reads.add(new Read(source -> other.fetchHighest(rows, source)));
+    GroupRows group = new GroupRows(layers, name);
+    if (!group.isAtHand(key)) {
+      plans.add(StoredGroup.row(group, key));
     }
   }
 
   @Override
   public void fetch(Runnable done) {
+    RunWorker worker = layers.worker;
     Environment env = worker.host.env();
+    if (layers.state.isClosed()) {
+      // Its files may be gone.
+      env.schedule(0, done);
+      return;
+    }
     env.reached("a call waits aside for the disk");
     Long startNanos = env.nanos();
     worker.fetchingSince.add(startNanos);
-    for (int first = 0; first < reads.size(); first += READS_IN_A_ROW) {
-      List<Read> part = reads.subList(first, Math.min(reads.size(), first + READS_IN_A_ROW));
+    for (int first = 0; first < plans.size(); first += READS_IN_A_ROW) {
       partsLeft++;
-      env.offloadRead(
-          () -> endAll(part),
-          unused -> {
+      start(
+          plans.subList(first, Math.min(plans.size(), first + READS_IN_A_ROW)),
+          () -> {
             if (--partsLeft == 0) {
               worker.fetchingSince.remove(startNanos);
               done.run();
@@ -87,49 +71,42 @@ final class ColdRead extends Miss {
     }
   }
 
-  /** After a failure it makes no more, but must still wait for those that others are making. */
-  private static boolean endAll(List<Read> part) {
-    boolean isSound = true;
-    for (Read read : part) {
-      isSound &= read.end(isSound);
-    }
-    return isSound;
-  }
-
-  @Override
-  public List<? extends Runnable> reads() {
-    return reads;
-  }
-
-  /** The partition goes on once each has been run, so a second thread waits for the first. */
-  private final class Read implements Runnable {
-    private final Consumer<CachedReader> read;
-    private boolean isDone;
-
-    Read(Consumer<CachedReader> read) {
-      this.read = read;
-    }
-
-    @Override
-    public void run() {
-      end(true);
-    }
-
-    synchronized boolean end(boolean isWanted) {
-      boolean isDue = isWanted && !isDone;
-      isDone = true;
-      if (!isDue) {
-        return true;
+  private void start(List<Plan> part, Runnable done) {
+    Shard shard = layers.state.shard;
+    Catalog catalog = shard.engine.catalog;
+    List<Read> reads = new ArrayList<>(part.size());
+    for (Plan plan : part) {
+      Read read = plan.in(shard.stored());
+      reads.add(read);
+      for (Run run : read.runs) {
+        catalog.hold(run.file);
       }
-      CachedReader reader = worker.readers.take(true);
+    }
+    Environment env = layers.worker.host.env();
+    env.offloadRead(
+        () -> makeAll(reads),
+        unused -> {
+          for (Read read : reads) {
+            for (Run run : read.runs) {
+              catalog.release(run.file);
+            }
+          }
+          done.run();
+        });
+  }
+
+  /** Returns whether all were sound. After a failure it makes no more. */
+  private boolean makeAll(List<Read> reads) {
+    for (Read read : reads) {
+      CachedReader reader = layers.worker.readers.take(true);
       try {
-        read.accept(reader);
+        read.work.accept(reader);
       } catch (DiskStore.Failure forTheCallToFind) {
         return false;
       } finally {
         reader.close();
       }
-      return true;
     }
+    return true;
   }
 }

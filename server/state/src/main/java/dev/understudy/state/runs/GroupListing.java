@@ -1,5 +1,7 @@
 package dev.understudy.state.runs;
 
+import dev.understudy.state.runs.file.RunList;
+import dev.understudy.state.runs.file.StoredRuns;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.runs.block.BlockSource;
 import dev.understudy.state.runs.block.CachedReader;
@@ -37,9 +39,9 @@ record GroupListing(Layers layers, byte[] prefix, int limit) {
   private List<byte[]> stored() {
     CachedReader reader = layers.worker.readers.take(!layers.mayMiss);
     try {
-      return inRuns(reader);
+      return inRuns(layers.runs, reader);
     } catch (CachedReader.Uncached uncached) {
-      throw new ColdRead(new GroupRows(layers, prefix), null, 0, this::inRuns);
+      throw new ColdRead(layers, this::readIn);
     } catch (DiskStore.Failure failure) {
       layers.failure = failure;
       throw failure;
@@ -48,7 +50,12 @@ record GroupListing(Layers layers, byte[] prefix, int limit) {
     }
   }
 
-  private List<byte[]> inRuns(BlockSource source) {
+  private ColdRead.Read readIn(StoredRuns stored) {
+    RunList runs = stored.runs();
+    return new ColdRead.Read(runs.all(), source -> inRuns(runs, source));
+  }
+
+  private List<byte[]> inRuns(RunList runs, BlockSource source) {
     List<byte[]> names = new ArrayList<>();
     // The first group would be that of the ids.
     KeyBound start = prefix.length == 0 ? KeyBound.after(prefix) : GroupKeys.startOf(prefix);
@@ -56,7 +63,7 @@ record GroupListing(Layers layers, byte[] prefix, int limit) {
         new KeyRange(
             SharedKeys.under(layers.prefix, start),
             SharedKeys.under(layers.prefix, GroupKeys.endOf(prefix)));
-    for (Tier tier : layers.runs.tiers) {
+    for (Tier tier : runs.tiers) {
       TierWalk walk = new TierWalk(tier, range, source, null);
       for (KeyBound key; names.size() < limit && (key = walk.nextGroup()) != null; walk.pass()) {
         names.add(GroupKeys.nameOf(SharedKeys.inside(layers.prefix, key).key()));

@@ -1,5 +1,7 @@
 package dev.understudy.state.runs;
 
+import dev.understudy.state.runs.block.LayerCursor;
+import dev.understudy.state.runs.block.TreeCursor;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.state.runs.block.Block;
 import dev.understudy.state.runs.block.CachedReader;
@@ -36,11 +38,12 @@ public final class GroupRoots {
   private final CachedReader reader;
   private boolean hasSearched;
 
-  GroupRoots(GroupRows group, CachedReader reader) {
+  /** The key is the group's in those runs. Any thread may use it. */
+  GroupRoots(GroupRows group, KeyBound key, Run[] runs, CachedReader reader) {
     this.group = group;
+    this.key = key;
+    this.runs = runs;
     this.reader = reader;
-    key = SharedKeys.under(group.layers.prefix, KeyBound.before(group.groupKey));
-    runs = group.layers.runs.covering(key);
     roots = new Block[runs.length];
     Block note = group.layers.hasNotes ? reader.note(group.noteName()) : null;
     if (note != null) {
@@ -79,6 +82,35 @@ public final class GroupRoots {
       hasSearched = true;
     }
     return root.start() == root.end() ? null : root;
+  }
+
+  /** Whether some run has an item for the key that follows the cut. The newest is then read. */
+  boolean find(KeyBound row, Item into) {
+    for (int i = 0; i < runs.length; i++) {
+      Block root = in(i);
+      if (root != null && runs[i].find(root, row, reader, into)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Nullable LayerCursor cursorIn(int run, boolean descending, KeyBound start) {
+    Block root = in(run);
+    return root == null ? null : new TreeCursor(runs[run], reader, root, descending, start);
+  }
+
+  /** Adds a cursor for each run that has the group to so many, and returns their new number. */
+  int addCursors(LayerCursor[] cursors, int earlier, boolean descending, KeyBound start) {
+    int count = earlier;
+    for (int i = 0; i < runs.length; i++) {
+      LayerCursor cursor = cursorIn(i, descending, start);
+      if (cursor != null) {
+        cursors[count++] = cursor;
+      }
+    }
+    leaveNote();
+    return count;
   }
 
   void leaveNote() {

@@ -1,5 +1,7 @@
 package dev.understudy.state.runs;
 
+import dev.understudy.state.runs.block.SharedKeys;
+import java.util.concurrent.atomic.AtomicLong;
 import dev.understudy.api.Rows;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.rows.ChangeCursor;
@@ -27,8 +29,6 @@ final class GroupRows implements Rows, RowCache.Group {
   // How much a short scan leaves in the cache, as far as its blocks have it.
   private static final int AHEAD_ITEMS = 24;
   private static final int AHEAD_BYTES = 3 << 10;
-
-  private static final KeyBound LOWEST = KeyBound.before(new byte[0]);
 
   final Layers layers;
   final int hash;
@@ -86,14 +86,18 @@ final class GroupRows implements Rows, RowCache.Group {
     return owner() == 0 ? RowCache.UNKNOWN : cache().get(this, row);
   }
 
-  boolean isNamed(byte[] name) {
-    return Arrays.equals(GroupKeys.nameOf(groupKey), name);
+  /** Its key in the runs. */
+  KeyBound storedKey() {
+    return SharedKeys.under(layers.prefix, KeyBound.before(groupKey));
+  }
+
+  private GroupRoots roots(CachedReader reader) {
+    KeyBound key = storedKey();
+    return new GroupRoots(this, key, layers.runs.covering(key), reader);
   }
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    boolean isFirst = !layers.hasRead;
-    layers.hasRead = true;
     KeyBound row = KeyBound.before(key);
     byte[] value = cached(row);
     if (value != RowCache.UNKNOWN) {
@@ -105,34 +109,15 @@ final class GroupRows implements Rows, RowCache.Group {
     } else if (layers.runs.isEmpty()) {
       return null;
     }
-    value = stored(row, isFirst, item);
+    value = stored(row, item);
     cacheForLearning().learn(this, row, value);
     return value;
   }
 
-  /** Reads the blocks that a get would. Several threads may, while the partition waits. */
-  void fetchRow(byte[] key, CachedReader source) {
+  /** Whether a get of that row would need no run. */
+  boolean isAtHand(byte[] key) {
     KeyBound row = KeyBound.before(key);
-    Item found = new Item();
-    if (cached(row) == RowCache.UNKNOWN && !isInMemory(row, found)) {
-      isStored(row, source, found);
-    }
-  }
-
-  /** The same for a descent. */
-  void fetchHighest(int rows, CachedReader source) {
-    KeyBound start = KeyBound.after(Rows.key(-1));
-    if (cachedFrom(start, LOWEST, true, 1).count == 0) {
-      skim(merge(start, LOWEST, true, source), Math.max(1, rows));
-    }
-  }
-
-  /** The same for the first row past a summary. A queue's follows its latest deletions. */
-  void fetchLowest(CachedReader source) {
-    KeyBound start = KeyBound.before(new byte[0]);
-    KeyBound end = KeyBound.after(Rows.key(-1));
-    KeyBound deleted = merge(start, end, false, source).newestLeadingDeletion();
-    skim(merge(deleted == null ? start : deleted, end, false, source), deleted == null ? 2 : 1);
+    return cached(row) != RowCache.UNKNOWN || isInMemory(row, new Item());
   }
 
   private boolean isInMemory(KeyBound row, Item into) {
@@ -152,31 +137,18 @@ final class GroupRows implements Rows, RowCache.Group {
     return table != null && found != Memtable.ABSENT && table.get(found, row, into);
   }
 
-  private byte @Nullable [] stored(KeyBound row, boolean isFirst, Item item) {
+  private byte @Nullable [] stored(KeyBound row, Item item) {
     CachedReader reader = layers.worker.readers.take(!layers.mayMiss);
     try {
-      return isStored(row, reader, item) ? valueOf(item) : null;
+      return roots(reader).find(row, item) ? valueOf(item) : null;
     } catch (CachedReader.Uncached uncached) {
-      KeyBound kept = row.copy();
-      throw new ColdRead(
-          this, isFirst ? kept.bytes : null, 0, source -> isStored(kept, source, new Item()));
+      throw new ColdRead(layers, StoredGroup.row(this, row.key()));
     } catch (DiskStore.Failure failure) {
       layers.failure = failure;
       throw failure;
     } finally {
       reader.close();
     }
-  }
-
-  private boolean isStored(KeyBound row, CachedReader source, Item into) {
-    GroupRoots roots = new GroupRoots(this, source);
-    for (int i = 0; i < roots.runs.length; i++) {
-      Block root = roots.in(i);
-      if (root != null && roots.runs[i].find(root, row, source, into)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private static byte @Nullable [] valueOf(Item item) {
@@ -239,8 +211,13 @@ final class GroupRows implements Rows, RowCache.Group {
     KeyBound low = KeyBound.before(from);
     KeyBound high = KeyBound.after(to);
     if (low.compareTo(high) < 0) {
-      long coveredBytes = storedBytesBetween(low, high);
-      putGap(low, high).coveredBytes += coveredBytes;
+      AtomicLong covered = putGap(low, high).coveredBytes;
+      if (!layers.runs.isEmpty()) {
+        layers.worker.readLater(
+            new ColdRead(
+                layers,
+                StoredGroup.bytesBetween(this, low.copy(), high.copy(), covered::addAndGet)));
+      }
       if (owner() != 0) {
         cache().forget(this);
       }
@@ -251,33 +228,6 @@ final class GroupRows implements Rows, RowCache.Group {
     Memtable table = changing();
     table.putGap(group, low, high, layers.worker.changedItem);
     return table;
-  }
-
-  /** It reads only the blocks at the two ends. */
-  private long storedBytesBetween(KeyBound low, KeyBound high) {
-    CachedReader reader = layers.worker.readers.take(true);
-    try {
-      long bytes = 0;
-      GroupRoots roots = new GroupRoots(this, reader);
-      for (int i = 0; i < roots.runs.length; i++) {
-        LayerCursor at = cursorIn(roots, i, false, low, reader);
-        while (at != null && at.valid && at.low.compareTo(high) < 0) {
-          if (at.kind == Item.CHILD && (at.low.compareTo(low) < 0 || at.high.compareTo(high) > 0)) {
-            at.open(low);
-          } else {
-            bytes += at.kind == Item.CHILD ? at.childTotal : at.end - at.start;
-            at.advance();
-          }
-        }
-      }
-      return bytes;
-    } catch (DiskStore.Failure failure) {
-      // An entry is being applied, which must not fail for want of an estimate.
-      layers.untold = failure;
-      return 0;
-    } finally {
-      reader.close();
-    }
   }
 
   @Override
@@ -291,7 +241,6 @@ final class GroupRows implements Rows, RowCache.Group {
   }
 
   private void scan(KeyBound start, KeyBound limit, boolean descending, Visitor visitor) {
-    layers.hasRead = true;
     if (start.compareTo(limit) * (descending ? -1 : 1) >= 0) {
       return;
     }
@@ -335,8 +284,9 @@ final class GroupRows implements Rows, RowCache.Group {
     CachedReader reader = worker.readers.take(!layers.mayMiss);
     KeyBound lastRow = new KeyBound().set(start);
     int rows = earlierRows;
+    MergedCursor items = null;
     try {
-      MergedCursor items = merge(start, limit, descending, reader);
+      items = merge(start, limit, descending, reader);
       reader.found.clear();
       boolean wanted = true;
       for (; wanted && nextRow(items, lastRow, descending); rows++) {
@@ -349,13 +299,11 @@ final class GroupRows implements Rows, RowCache.Group {
       }
       learn(start, wanted ? limit : lastRow, descending, reader);
     } catch (CachedReader.Uncached uncached) {
-      int more = Math.max(1, worker.likelyRows(descending) - rows);
-      KeyBound from = lastRow.copy();
-      throw new ColdRead(
-          this,
-          null,
-          descending ? -1 : 1,
-          source -> skim(merge(from, limit, descending, source), more));
+      // A scan that is longer than was likely fetches as much again, so it misses only a few times.
+      int more = Math.max(Math.max(1, rows), worker.likelyRows(descending) - rows);
+      // A fetch sees no memtable, so it begins beyond what those have deleted.
+      KeyBound from = (items == null ? start : items.far).copy();
+      throw new ColdRead(layers, StoredGroup.rows(this, from, limit, descending, more));
     } catch (DiskStore.Failure failure) {
       layers.failure = failure;
       throw failure;
@@ -388,12 +336,6 @@ final class GroupRows implements Rows, RowCache.Group {
     cacheForLearning().learn(this, descending ? end : start, high, reader.found);
   }
 
-  private static void skim(MergedCursor items, int rows) {
-    for (int left = rows; left > 0 && items.next(); ) {
-      left -= items.item().kind == Item.ROW ? 1 : 0;
-    }
-  }
-
   /** Takes where the last row ended, and moves that on. */
   private boolean nextRow(MergedCursor items, KeyBound lastRow, boolean descending) {
     int deletions = 0;
@@ -419,7 +361,7 @@ final class GroupRows implements Rows, RowCache.Group {
 
   private MergedCursor merge(
       KeyBound start, @Nullable KeyBound limit, boolean descending, CachedReader source) {
-    GroupRoots roots = new GroupRoots(this, source);
+    GroupRoots roots = roots(source);
     LayerCursor[] cursors = new LayerCursor[1 + layers.frozen.length + roots.runs.length];
     int count = 0;
     for (int i = -1; i < layers.frozen.length; i++) {
@@ -429,19 +371,7 @@ final class GroupRows implements Rows, RowCache.Group {
         cursors[count++] = table.cursor(found, descending, start);
       }
     }
-    for (int i = 0; i < roots.runs.length; i++) {
-      LayerCursor cursor = cursorIn(roots, i, descending, start, source);
-      if (cursor != null) {
-        cursors[count++] = cursor;
-      }
-    }
-    roots.leaveNote();
+    count = roots.addCursors(cursors, count, descending, start);
     return new MergedCursor(cursors, count, descending, start, limit);
-  }
-
-  private static @Nullable LayerCursor cursorIn(
-      GroupRoots roots, int run, boolean descending, KeyBound start, BlockSource source) {
-    Block root = roots.in(run);
-    return root == null ? null : new TreeCursor(roots.runs[run], source, root, descending, start);
   }
 }

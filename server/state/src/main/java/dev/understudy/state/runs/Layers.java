@@ -51,7 +51,7 @@ public final class Layers implements StoreCalls.Backing, Groups {
   /** What precedes the keys of its groups in those. */
   final byte[] prefix;
 
-  /** What it goes over to once no other thread reads its layers. */
+  /** What it goes over to once no call runs aside on its layers. */
   StoredRuns nextStored;
 
   /** How many of its oldest memtables that has taken in. */
@@ -72,10 +72,10 @@ public final class Layers implements StoreCalls.Backing, Groups {
   /** Whether a read may end the running call with a {@link ColdRead}. */
   boolean mayMiss;
 
-  /** Whether the running call has read anything. */
-  boolean hasRead;
-
-  /** Whether a scan has left a note in the cache. Until then a get need not look for one. */
+  /**
+   * Whether a note has been left in the cache. Until then a get need not look for one. A read
+   * thread may set it, and either value will do.
+   */
   boolean hasNotes;
 
   /** Whose its rows in the {@link RowCache} are, or 0 while it has none there. */
@@ -86,6 +86,7 @@ public final class Layers implements StoreCalls.Backing, Groups {
 
   private final Position found;
   private @Nullable PartitionMachine machine;
+  private boolean hasFetchedIds;
   private @Nullable String damage;
 
   /** Stretches of deleted rows that the running call has stepped over. */
@@ -105,16 +106,34 @@ public final class Layers implements StoreCalls.Backing, Groups {
 
   @Override
   public PartitionMachine machine() {
-    if (machine == null) {
-      machine =
-          worker.host.machine(
-              () -> this, found, stored.isShared() && found.index() == 0 ? NO_IDS : storedIds());
+    return machine == null ? open(true) : machine;
+  }
+
+  @Override
+  public @Nullable Miss missOfMachine() {
+    try {
+      if (machine == null && !hasFetchedIds) {
+        open(false);
+      }
+      return null;
+    } catch (CachedReader.Uncached uncached) {
+      hasFetchedIds = true;
+      return new ColdRead(
+          this,
+          newest ->
+              new ColdRead.Read(
+                  newest.runsWithIdsOf(partition), source -> newest.idsOf(partition, source)));
     }
+  }
+
+  private PartitionMachine open(boolean waits) {
+    byte[] ids = stored.isShared() && found.index() == 0 ? NO_IDS : storedIds(waits);
+    machine = worker.host.machine(() -> this, found, ids);
     return machine;
   }
 
-  private byte[] storedIds() {
-    CachedReader reader = worker.readers.take(true);
+  private byte[] storedIds(boolean waits) {
+    CachedReader reader = worker.readers.take(waits);
     try {
       return stored.idsOf(partition, reader);
     } catch (BadRead bad) {
@@ -181,7 +200,6 @@ public final class Layers implements StoreCalls.Backing, Groups {
   @Override
   public void beforeCall(boolean mayMissNow) {
     mayMiss = mayMissNow;
-    hasRead = false;
   }
 
   @Override
@@ -218,7 +236,7 @@ public final class Layers implements StoreCalls.Backing, Groups {
   boolean hasDeleted() {
     return active != null
         && !runs.isEmpty()
-        && runs.lowest().hiddenBytes(active.deletions, active.coveredBytes) > active.bytes();
+        && runs.lowest().hiddenBytes(active.deletions, active.coveredBytes.get()) > active.bytes();
   }
 
   /** Null if nothing has changed. */

@@ -46,20 +46,6 @@ public final class MergedCursor {
     far.set(start);
   }
 
-  /** Looks at each layer's first two items, and spoils the walk. */
-  @Nullable KeyBound newestLeadingDeletion() {
-    for (int i = 0; i < count; i++) {
-      LayerCursor cursor = cursors[i];
-      if (cursor.valid && cursor.kind == Item.ROW) {
-        cursor.advance();
-      }
-      if (cursor.valid && (cursor.kind == Item.DELETED || cursor.kind == Item.GAP)) {
-        return cursor.near;
-      }
-    }
-    return null;
-  }
-
   /** Whether no layer has anything between the start and the limit. It opens no child. */
   boolean isEmpty() {
     return choose() == null;

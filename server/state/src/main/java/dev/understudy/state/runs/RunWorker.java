@@ -34,6 +34,7 @@ public final class RunWorker implements WorkQueue.Batches {
   private static final int LARGEST_SHARE = 4;
 
   private static final int MOST_FETCHED_ROWS = 128;
+  private static final int MOST_FETCHES = 1024;
   private static final long LEAST_SPARE_BYTES = 1 << 20;
 
   /** A memtable is frozen at up to twice this age, so deletions reach the files of an idle node. */
@@ -63,7 +64,7 @@ public final class RunWorker implements WorkQueue.Batches {
   private final ChangedLayers changed = new ChangedLayers();
   private List<FrozenMemtable> newlyFrozen = new ArrayList<>();
   private final Prefetch prefetch = new Prefetch(new MemtablePrefetch(this));
-  private final LookAhead guesses = new LookAhead();
+  private List<ColdRead> laterReads = new ArrayList<>(0);
 
   /** For one change at a time. Each batch has new ones, since storing into old objects is dear. */
   KeyBound changedRow = new KeyBound();
@@ -166,11 +167,9 @@ public final class RunWorker implements WorkQueue.Batches {
     prefetch.before(tasks, next);
   }
 
-  @Override
-  public void onMissed(Miss miss, List<WorkQueue.Task> parked) {
-    if (miss instanceof ColdRead coldRead) {
-      guesses.extend(coldRead, parked);
-    }
+  /** Has a read made that nobody waits for, unless the disk is far behind. */
+  void readLater(ColdRead read) {
+    laterReads.add(read);
   }
 
   @Override
@@ -186,7 +185,20 @@ public final class RunWorker implements WorkQueue.Batches {
     long waitingBytes = frozenBytes + Math.max(0, activeBytes - mostBytes);
     boolean full = waitingBytes > Math.max(LEAST_SPARE_BYTES, roomBytes / 2);
     boolean hasChanges = !changed.isEmpty();
-    return () -> onBatch(frozen, full, hasChanges);
+    List<ColdRead> reads = laterReads.isEmpty() ? List.of() : laterReads;
+    if (!reads.isEmpty()) {
+      laterReads = new ArrayList<>(0);
+    }
+    return () -> {
+      startLaterReads(reads);
+      onBatch(frozen, full, hasChanges);
+    };
+  }
+
+  private void startLaterReads(List<ColdRead> reads) {
+    for (int i = 0; i < reads.size() && fetchingSince.size() < MOST_FETCHES; i++) {
+      reads.get(i).fetch(() -> {});
+    }
   }
 
   private void freezeOldest(long wantedBytes, long changedByNanos) {

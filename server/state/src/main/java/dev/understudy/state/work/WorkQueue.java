@@ -139,9 +139,6 @@ public final class WorkQueue {
     /** Comes before each task, and may fetch what it and those behind it will read. */
     default void lookAhead(List<Task> tasks, int next) {}
 
-    /** Comes before a miss is fetched, with its call and the tasks that wait behind that. */
-    default void onMissed(Miss miss, List<Task> parked) {}
-
     /** Returns what the loop is to do after the batch's tasks have finished. */
     Runnable end();
   }

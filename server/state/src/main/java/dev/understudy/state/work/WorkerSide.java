@@ -19,15 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class WorkerSide {
   private static final int WARMED_TOGETHER = 64;
 
-  /** So many keep the disk busy, so that a wrong guess would only take the place of a read. */
-  private static final int ENOUGH_MISSES = 4;
-
-  /**
-   * On a full machine a wait for reads takes milliseconds, so they must hold up this share of a
-   * batch, as a divisor.
-   */
-  private static final int SHARE_WORTH_A_WAIT = 4;
-
   private final Environment env;
   private final Warmer warmer = new Warmer();
   private final WorkQueue.Batches batches;
@@ -56,7 +47,7 @@ final class WorkerSide {
     }
   }
 
-  /** A track that is parked, with the call that is to run again at its front. */
+  /** A track that is parked, with the task that is to run again at its front. */
   record Missed(Track track, Miss miss) {}
 
   /** How a batch ended for the thread that began it. */
@@ -88,7 +79,7 @@ final class WorkerSide {
     tasks.addAll(batch);
     List<Running> delayed = List.of();
     int calls = 0;
-    for (int warmed = next; next < tasks.size() || fetchMissed(batch.size()); ) {
+    for (int warmed = next; next < tasks.size(); ) {
       // An engine looks ahead too, through the partitions' objects.
       while (warmed < Math.min(tasks.size(), next + WARMED_TOGETHER)) {
         int from = warmed;
@@ -129,45 +120,12 @@ final class WorkerSide {
         endOrPark(task);
       }
     }
-    guessAhead();
     Ended ended = new Ended(done, delayed, missed, calls, batches.end());
     missed = new ArrayList<>(0);
     done = new ArrayList<>();
     tasks.clear();
     next = 0;
     return ended;
-  }
-
-  /**
-   * Returns whether the tracks that missed can go on at once. A fetch through the loop takes two of
-   * its turns, which would limit a partition to some dozens a second.
-   */
-  private boolean fetchMissed(int given) {
-    // Those that have been unparked are listed twice.
-    int heldUp = tasks.size() - given;
-    for (int i = 0; i < missed.size(); i++) {
-      heldUp += Objects.requireNonNull(missed.get(i).track.parked).size();
-    }
-    if (missed.isEmpty()
-        || heldUp * SHARE_WORTH_A_WAIT < given
-        || missed.stream().anyMatch(each -> each.miss.reads().isEmpty())) {
-      return false;
-    } else if (missed.size() < ENOUGH_MISSES) {
-      guessAhead();
-    }
-    List<Runnable> reads = new ArrayList<>();
-    missed.forEach(each -> reads.addAll(each.miss.reads()));
-    if (!env.readTogether(reads)) {
-      return false;
-    }
-    while (!missed.isEmpty()) {
-      unpark(missed.remove(missed.size() - 1).track);
-    }
-    return true;
-  }
-
-  private void guessAhead() {
-    missed.forEach(each -> batches.onMissed(each.miss, Objects.requireNonNull(each.track.parked)));
   }
 
   private void warm(List<Task> coming) {

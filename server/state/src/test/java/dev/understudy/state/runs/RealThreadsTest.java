@@ -1,5 +1,7 @@
 package dev.understudy.state.runs;
 
+import dev.understudy.state.PartitionState.Completed;
+import dev.understudy.state.PartitionState.Movable;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -101,11 +103,14 @@ class RealThreadsTest implements Host.Events {
     }
   }
 
-  private final class Partition {
+  private final class Partition implements Completed, Movable {
     final int number;
     final ModelStore model = new ModelStore();
     final ArrayDeque<Entry> pending = new ArrayDeque<>();
     LiveState state;
+    long lastIndex;
+    int writesLeft;
+    int standIns;
     boolean isExporting;
     boolean awaitsRoom;
     boolean awaitsCheckpoint;
@@ -115,7 +120,7 @@ class RealThreadsTest implements Host.Events {
     }
 
     void goOn() {
-      if (state.appliedIndex() >= WRITES) {
+      if (state.appliedIndex() - standIns >= WRITES) {
         awaitsCheckpoint = true;
         state.checkpoint();
       } else if (state.isBusy()) {
@@ -131,13 +136,37 @@ class RealThreadsTest implements Host.Events {
     }
 
     private void writeThrough(long last) {
-      for (long index = state.appliedIndex() + 1; index <= last; index++) {
-        Write write = new Write(7, index, 0, state.appliedIndex(), Rows.key(random.nextLong()));
-        state.run(new Entry(1, index, 0, 0, write), entry -> onRan(entry, entry.index() == last));
+      for (lastIndex = state.appliedIndex(); lastIndex < last; writesLeft++) {
+        Write write =
+            new Write(7, lastIndex + 1, 0, state.appliedIndex(), Rows.key(random.nextLong()));
+        state.run(renumber(write), this);
       }
     }
 
-    private void onRan(Entry entry, boolean isLast) {
+    @Override
+    public Movable movable() {
+      return this;
+    }
+
+    @Override
+    public Completed onParked(long index) {
+      return this;
+    }
+
+    @Override
+    public void acceptStandIn(Entry standIn) {
+      pending.add(standIn);
+      standIns++;
+    }
+
+    @Override
+    public Entry renumber(Write write) {
+      return new Entry(1, ++lastIndex, 0, 0, write);
+    }
+
+    @Override
+    public void accept(Entry entry) {
+      boolean isLast = --writesLeft == 0;
       // A large write may find no room beside others.
       if (entry.effect().kind() != Effect.Kind.REFUSED) {
         assertArrayEquals(

@@ -12,7 +12,9 @@ public interface SystemWork {
   /**
    * A system command has run, or has been refused. It comes before {@link #onRan}.
    *
-   * @param index that of the entry which holds the outcome: its own, or one that carries it
+   * @param own has the index that the command was first given
+   * @param index that of the entry which holds the outcome: its own, one that carries it, or a
+   *     later one if it had to wait for the disk
    */
   void onSystemOutcome(Entry own, long index);
 

@@ -36,7 +36,7 @@ public final class CachedReader implements BlockSource {
 
   /** One worker's readers. */
   public static final class Pool {
-    private static final int MOST_FREE = 24;
+    private static final int MOST_FREE = 72;
 
     public final BlockingReads reads;
     public final BlockCache cache;

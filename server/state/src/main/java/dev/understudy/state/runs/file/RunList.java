@@ -76,6 +76,10 @@ public final class RunList {
     return pieces;
   }
 
+  public Run[] all() {
+    return pieces().stream().map(Piece::run).toArray(Run[]::new);
+  }
+
   public boolean has(Run run) {
     return tiers.stream().anyMatch(tier -> tier.hasAny(each -> each == run));
   }

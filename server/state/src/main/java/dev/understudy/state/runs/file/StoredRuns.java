@@ -44,6 +44,11 @@ public record StoredRuns(Positions positions, boolean isShared, RunList runs) {
     return isShared ? SharedKeys.prefixOf(partition) : SharedKeys.NO_PREFIX;
   }
 
+  /** Those that {@link #idsOf} may read. */
+  public Run[] runsWithIdsOf(int partition) {
+    return runs.covering(isShared ? SharedKeys.startOf(partition) : KeyRange.START);
+  }
+
   /** The request ids of one of its partitions. It reads, so it is not for the loop. */
   public byte[] idsOf(int partition, BlockSource source) {
     if (!isShared) {

@@ -1,5 +1,6 @@
 package dev.understudy.state.runs.memtable;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.understudy.state.runs.block.Item;
 import dev.understudy.state.runs.block.KeyBound;
 import dev.understudy.state.runs.block.LayerCursor;
@@ -23,8 +24,8 @@ public final class Memtable {
   /** About how many rows of older layers it deletes one by one. */
   public long deletions;
 
-  /** About how many bytes of older runs its gaps cover. */
-  public long coveredBytes;
+  /** About how many bytes of older runs its gaps cover, as far as read threads have found. */
+  public final AtomicLong coveredBytes = new AtomicLong();
 
   public boolean isExported;
 

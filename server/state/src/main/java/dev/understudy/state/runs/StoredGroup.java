@@ -1,0 +1,66 @@
+package dev.understudy.state.runs;
+
+import dev.understudy.state.runs.block.Item;
+import dev.understudy.state.runs.block.KeyBound;
+import dev.understudy.state.runs.block.LayerCursor;
+import dev.understudy.state.runs.file.Run;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** What a {@link ColdRead} reads of one group. No cut that it is given may change afterwards. */
+final class StoredGroup {
+  private StoredGroup() {}
+
+  /** Reads the blocks that a get would. */
+  static ColdRead.Plan row(GroupRows group, byte[] key) {
+    KeyBound row = KeyBound.before(key.clone());
+    return planOf(group, roots -> roots.find(row, new Item()));
+  }
+
+  /** Reads those that a scan would for so many rows. */
+  static ColdRead.Plan rows(
+      GroupRows group, KeyBound start, KeyBound limit, boolean descending, int rows) {
+    return planOf(group, roots -> skim(roots, start, limit, descending, rows));
+  }
+
+  /** Tells about how many bytes lie between two cuts. It reads only the blocks at the two ends. */
+  static ColdRead.Plan bytesBetween(
+      GroupRows group, KeyBound low, KeyBound high, LongConsumer then) {
+    return planOf(group, roots -> then.accept(bytesBetween(roots, low, high)));
+  }
+
+  private static ColdRead.Plan planOf(GroupRows group, Consumer<GroupRoots> work) {
+    return stored -> {
+      KeyBound key = group.storedKey();
+      Run[] runs = stored.runs().covering(key);
+      return new ColdRead.Read(
+          runs, reader -> work.accept(new GroupRoots(group, key, runs, reader)));
+    };
+  }
+
+  private static void skim(
+      GroupRoots roots, KeyBound start, KeyBound limit, boolean descending, int rows) {
+    LayerCursor[] cursors = new LayerCursor[roots.runs.length];
+    int count = roots.addCursors(cursors, 0, descending, start);
+    MergedCursor items = new MergedCursor(cursors, count, descending, start, limit);
+    for (int left = rows; left > 0 && items.next(); ) {
+      left -= items.item().kind == Item.ROW ? 1 : 0;
+    }
+  }
+
+  private static long bytesBetween(GroupRoots roots, KeyBound low, KeyBound high) {
+    long bytes = 0;
+    for (int i = 0; i < roots.runs.length; i++) {
+      LayerCursor at = roots.cursorIn(i, false, low);
+      while (at != null && at.valid && at.low.compareTo(high) < 0) {
+        if (at.kind == Item.CHILD && (at.low.compareTo(low) < 0 || at.high.compareTo(high) > 0)) {
+          at.open(low);
+        } else {
+          bytes += at.kind == Item.CHILD ? at.childTotal : at.end - at.start;
+          at.advance();
+        }
+      }
+    }
+    return bytes;
+  }
+}
