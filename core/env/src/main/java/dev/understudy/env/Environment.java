@@ -97,6 +97,11 @@ public interface Environment {
   /** Stops every thread until {@link #heapShare} counts no garbage. */
   default void collectGarbage() {}
 
+  /** Whether a cache is to lose all now. The emulator plays far more data than memory with it. */
+  default boolean pretendsEviction() {
+    return false;
+  }
+
   /** This process's {@link #BUILD_LEVEL}. The emulator plays later builds with it. */
   default int buildLevel() {
     return BUILD_LEVEL;

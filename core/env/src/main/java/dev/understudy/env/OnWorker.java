@@ -104,6 +104,11 @@ public record OnWorker(Environment loop, int first) implements Environment {
   }
 
   @Override
+  public boolean pretendsEviction() {
+    return loop.pretendsEviction();
+  }
+
+  @Override
   public boolean rarely(String branch) {
     return loop.rarely(branch);
   }

@@ -36,6 +36,12 @@ public interface Observer {
    */
   default void onRead(int partition, long term, long index, boolean leased) {}
 
+  /** A write of that term has given up its index, to wait for the disk. */
+  default void onParked(int partition, long term) {}
+
+  /** Such a write has been given another. */
+  default void onRenumbered(int partition, long index, long laterIndex) {}
+
   /** A replica applied an entry. The result is empty for an entry with no write. */
   default void onApplied(int partition, Entry entry, CallMessage.Status status, byte[] result) {}
 

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * then keeps the loop busy for what it cost, so that whatever arrives meanwhile shares the next.
  */
 final class EmulatedProcess implements Environment {
+  private static final int BATCHES_FOR_AN_EVICTION = 8;
   private static final long PRETENDED_CALL_NANOS = 3_000_000;
 
   /** In lengths of the slowest call. More of them would be an overload. */
@@ -292,6 +293,11 @@ final class EmulatedProcess implements Environment {
     boolean taken = isDrawn && !machine.world.withheldBranches.contains(branch);
     machine.shard.coverage.count(branch, taken ? 1 : 0);
     return taken;
+  }
+
+  @Override
+  public boolean pretendsEviction() {
+    return machine.hasColdData && machine.random.nextInt(BATCHES_FOR_AN_EVICTION) == 0;
   }
 
   @Override

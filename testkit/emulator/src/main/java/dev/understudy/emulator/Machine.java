@@ -67,6 +67,7 @@ public final class Machine {
   long turnGapNanos;
   long workerDelayNanos;
   long blockingReadNanos;
+  boolean hasColdData;
   IntPredicate slowedWorkers = number -> true;
   long processorPercent = 100;
 
@@ -264,6 +265,12 @@ public final class Machine {
   /** Blocks a worker for this long in each read, and nowhere else. */
   public void slowBlockingReads(long nanos) {
     blockingReadNanos = nanos;
+  }
+
+  /** The same, with caches that keep losing all, as if the data were far larger. */
+  public void setColdReads(long nanos) {
+    blockingReadNanos = nanos;
+    hasColdData = true;
   }
 
   /** Ends such a wait early. */

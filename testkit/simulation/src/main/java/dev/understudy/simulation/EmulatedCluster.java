@@ -231,6 +231,10 @@ public final class EmulatedCluster implements Targets.View {
       machine.setCompanion(false);
     }
     machine.setSlowCall(scenario.settings().number("slow_call", 0));
+    long coldNanos = scenario.settings().number("cold_reads", 0);
+    if (coldNanos > 0) {
+      machine.setColdReads(coldNanos);
+    }
     machine.certify(new Identity(Rights.NODE, NodeIds.machine(options.node())));
     boolean onDisk = scenario.settings().text("store", "disk").equals("disk");
     Service own = ownServices.get(NodeIds.machine(options.node()));

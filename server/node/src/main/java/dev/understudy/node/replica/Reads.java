@@ -135,8 +135,6 @@ final class Reads {
     private @Nullable Taken nextTwin;
     private boolean wasParked;
 
-    /** How long it has waited for the disk. */
-    long diskNanos;
 
     Taken(Caller caller, ReadRequest request, int weight, long takenNanos, long point) {
       this.caller = caller;
@@ -166,11 +164,6 @@ final class Reads {
       if (!wasParked) {
         running.remove(this);
       }
-    }
-
-    @Override
-    public void onWaitedForDisk(long nanos) {
-      diskNanos += nanos;
     }
 
     @Override

@@ -601,8 +601,6 @@ public final class Writes {
     /** Since when it has been among the open ones, without a break. */
     private long openNanos;
 
-    /** How long it has waited for the disk. */
-    long diskNanos;
 
     /** 0 until it is numbered. */
     private long index;
@@ -659,11 +657,6 @@ public final class Writes {
     @Override
     public void acceptStandIn(Entry standIn) {
       onCompleted(standIn);
-    }
-
-    @Override
-    public void onWaitedForDisk(long nanos) {
-      diskNanos += nanos;
     }
 
     @Override

@@ -194,6 +194,7 @@ final class ScenarioKeys {
           Map.entry("companions", FLAG),
           Map.entry("store_cache", size(1, 1L << 30)),
           Map.entry("slow_call", TIME),
+          Map.entry("cold_reads", TIME),
           Map.entry("inbox_messages", FLAG),
           Map.entry("inbox_timers", FLAG),
           Map.entry("inbox_events", FLAG),

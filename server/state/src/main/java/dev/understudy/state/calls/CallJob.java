@@ -34,7 +34,6 @@ abstract class CallJob extends StoreJob {
   private boolean isSentBack;
 
   private @Nullable Miss miss;
-  private long parkedNanos;
   private ParkedCalls.@Nullable Queue resumedFrom;
 
   CallJob(StoreCalls calls, Runner by, Request request, long deadlineNanos) {
@@ -48,8 +47,6 @@ abstract class CallJob extends StoreJob {
   abstract void onOutcome(Effect effect);
 
   abstract void deliver();
-
-  abstract Waiter waiter();
 
   /** Whether it may wait for the disk among the {@link ParkedCalls}, and not on the worker. */
   boolean mayBeParked() {
@@ -80,12 +77,9 @@ abstract class CallJob extends StoreJob {
     return misses == 0 && !calls.shared.hasRoomToPark() && !line().equals(Line.SYSTEM);
   }
 
-  void onParked(long nowNanos) {
-    parkedNanos = nowNanos;
-  }
+  abstract void onParked();
 
-  final boolean tryResume(ParkedCalls.Queue from, long nowNanos) {
-    waiter().onWaitedForDisk(nowNanos - parkedNanos);
+  final boolean tryResume(ParkedCalls.Queue from) {
     resumedFrom = from;
     return tryQueueAgain();
   }

@@ -65,13 +65,7 @@ final class CallToRead extends CallJob {
   }
 
   @Override
-  Answer waiter() {
-    return answer;
-  }
-
-  @Override
-  void onParked(long nowNanos) {
-    super.onParked(nowNanos);
+  void onParked() {
     answer.onParked();
   }
 

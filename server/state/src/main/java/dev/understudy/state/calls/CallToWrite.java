@@ -46,11 +46,6 @@ final class CallToWrite extends CallJob {
   }
 
   @Override
-  Completed waiter() {
-    return then;
-  }
-
-  @Override
   boolean mayBeParked() {
     return then.movable() != null;
   }
@@ -60,8 +55,8 @@ final class CallToWrite extends CallJob {
   }
 
   @Override
-  void onParked(long nowNanos) {
-    super.onParked(nowNanos);
+  void onParked() {
+    calls.shared.host.observer().onParked(calls.partition, request.entry().term());
     then = movable().onParked(request.entry().index());
     calls.onRan(this);
   }
@@ -88,6 +83,7 @@ final class CallToWrite extends CallJob {
   boolean tryQueueAgain() {
     Entry draft = movable().renumber(request.write());
     if (draft != null) {
+      calls.shared.host.observer().onRenumbered(calls.partition, request.entry().index(), draft.index());
       request = request.at(draft);
       calls.queue(this);
     }

@@ -73,6 +73,7 @@ final class ParkedCalls {
       return false;
     }
     shared.host.env().reached("a call waits behind one that waits for the disk");
+    job.beginWaitForDisk();
     queue.waiting.add(job);
     park(job);
     job.queueStandIn();
@@ -107,12 +108,12 @@ final class ParkedCalls {
 
   private void park(CallJob job) {
     shared.parkedBytes.addAndGet(bytesOf(job));
-    job.onParked(shared.host.env().nanos());
+    job.onParked();
   }
 
   private boolean resume(CallJob job, Queue from) {
     shared.parkedBytes.addAndGet(-bytesOf(job));
-    return job.tryResume(from, shared.host.env().nanos());
+    return job.tryResume(from);
   }
 
   private static long bytesOf(CallJob job) {

@@ -103,6 +103,11 @@ public abstract class StoreJob implements WorkQueue.Task {
 
   abstract void report();
 
+  /** It waits before its first run, behind another call. */
+  final void beginWaitForDisk() {
+    stampNanos = calls.shared.host.env().nanos();
+  }
+
   final void tellTimes(PartitionState.Waiter waiter) {
     waiter.onTimed(runningNanos, diskNanos, stampNanos);
   }

@@ -208,6 +208,9 @@ public final class RunWorker implements WorkQueue.Batches {
   }
 
   private void onBatch(List<FrozenMemtable> frozen, boolean full, boolean hasChanges) {
+    if (env.pretendsEviction()) {
+      readers.cache.evictAll();
+    }
     engine.flusher.add(frozen);
     diskRoomBytes = engine.diskRoomOfAWorker();
     fullSinceNanos = !full ? 0 : fullSinceNanos == 0 ? env.nanos() : fullSinceNanos;

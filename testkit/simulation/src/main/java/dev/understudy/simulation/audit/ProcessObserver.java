@@ -1,5 +1,6 @@
 package dev.understudy.simulation.audit;
 
+import dev.understudy.simulation.check.KeysInOrder;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.World;
 import dev.understudy.env.Environment;
@@ -174,6 +175,7 @@ public final class ProcessObserver {
     private final Machine machine;
     private final Environment env;
     private final Boots boots;
+    private final KeysInOrder keys = new KeysInOrder(service);
 
     Relay(Observer checks, Machine machine, Environment env) {
       super(
@@ -252,9 +254,23 @@ public final class ProcessObserver {
       env.did(Work.WRITE);
       deployment.onApplied(partition, entry, machine.trueNanos());
       checks.onApplied(partition, entry, status, result);
+      String disorder = keys.objectionTo(partition, entry);
+      if (disorder != null) {
+        machine.tell(() -> verdicts.broken("P2", partition, disorder));
+      }
       if (archive != null) {
         machine.tell(() -> archive.onApplied(partition, entry));
       }
+    }
+
+    @Override
+    public void onParked(int partition, long term) {
+      keys.onParked(partition, term);
+    }
+
+    @Override
+    public void onRenumbered(int partition, long index, long laterIndex) {
+      keys.onRenumbered(partition, index, laterIndex);
     }
 
     @Override

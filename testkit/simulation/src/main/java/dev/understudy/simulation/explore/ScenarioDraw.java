@@ -146,6 +146,7 @@ final class ScenarioDraw {
     if (base == null) {
       draw.sparseNodes(seed);
       draw.scenario = StreamDraw.withRegroupings(StreamDraw.addTo(draw.scenario, seed), seed);
+      draw.coldData(seed);
     }
     Scenario drawn = draw.scenario;
     List<Fault> faults = new ArrayList<>(drawn.faults());
@@ -280,6 +281,15 @@ final class ScenarioDraw {
     // Less data would fit into the smallest cache.
     if (scenario.workload().maxBodyBytes() > 100 && lacks.oneIn(2)) {
       scenario = withSmallCache(scenario);
+    }
+  }
+
+  private void coldData(long seed) {
+    Dice cold = new Dice(SeededRandom.mix(seed, 270));
+    if (seed > LAST_GUARDED_SEED
+        && "disk".equals(scenario.settings().values().get("store"))
+        && cold.oneIn(4)) {
+      set("settings.cold_reads", cold.pick("100us", "1ms", "3ms"));
     }
   }
 

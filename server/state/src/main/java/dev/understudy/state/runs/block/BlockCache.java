@@ -63,6 +63,10 @@ public final class BlockCache {
     next = 2 * capacity;
   }
 
+  public synchronized void evictAll() {
+    next += capacity;
+  }
+
   boolean canHold(int length) {
     return length <= capacity / LONGEST_SHARE;
   }
