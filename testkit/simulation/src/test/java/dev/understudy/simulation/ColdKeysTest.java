@@ -11,13 +11,15 @@ import dev.understudy.protocol.CallMessage.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A call that waits for the disk delays only its own key, although all share one partition. */
 class ColdKeysTest {
-  private static final String WARM = "warm";
+  private static final String WARM = "w";
   private static final long MESSAGES = 3;
   private static final long PROMPT_NANOS = ofMillis(15).toNanos();
 
@@ -46,9 +48,9 @@ class ColdKeysTest {
   void coldCallsBeyondTheirRoomAreRefusedWhileCachedOnesAreServed() {
     try (Story story = storyWithColdUsers(400, "settings.store_cache", "2MB")) {
       StoryClient.Probe probe = story.client.probe(story.primary());
-      StoryClient flood = new StoryClient(story);
+      List<StoryClient> flood = Stream.generate(() -> new StoryClient(story)).limit(8).toList();
       List<StoryClient.Pending> lists =
-          IntStream.range(0, 400).mapToObj(user -> flood.send("list", "cold" + user, 9)).toList();
+          IntStream.range(0, 400).mapToObj(user -> flood.get(user % 8).send("list", nameOf(user), 9)).toList();
       story.run(ofMillis(10));
 
       assertEquals(Status.OVERLOADED, probe.ask());
@@ -85,7 +87,8 @@ class ColdKeysTest {
   void allPromisesHoldOnColdData(String inboxState, boolean hasAllFeatures) {
     NarrowExcusesTest.assertHolds(
         NarrowExcusesTest.with("fault = [{ at = '3s', do = 'restart', target = 'primary:u0' }]")
-            .with("workload.rate", 600)
+            .with("workload.rate", 400)
+            .with("workload.duration", "8s")
             .with("settings.store", "disk")
             .with("settings.segment_bytes", "8KB")
             .with("settings.checkpoint_bytes", "8KB")
@@ -104,13 +107,19 @@ class ColdKeysTest {
     assertTrue(story.world.nanos() - start < PROMPT_NANOS);
   }
 
+  /** Groups sort by length, and these lie on both sides of the story's user, so nothing else brings its block in. */
+  private static String nameOf(int user) {
+    return (user % 2 == 0 ? "a" : "after") + user;
+  }
+
   /** Each read of the primary's takes 200 ms. */
   private static Story storyWithColdUsers(int users, Object... keysAndValues) {
     Story story = Story.withSmallLog(1, "disk", "64KB", keysAndValues);
+    // These come first, so they end up in the largest run.
+    LongStream.range(0, MESSAGES).forEach(each -> story.client.append("x".repeat(900)));
     for (int round = 0; round < MESSAGES; round++) {
-      story.client.append("x".repeat(900));
       IntStream.range(0, users)
-          .mapToObj(user -> story.client.send("append", "cold" + user, "x".repeat(900)))
+          .mapToObj(user -> story.client.send("append", nameOf(user), "x".repeat(900)))
           .toList()
           .forEach(StoryClient.Pending::result);
     }
