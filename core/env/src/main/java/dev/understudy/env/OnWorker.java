@@ -1,6 +1,5 @@
 package dev.understudy.env;
 
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;

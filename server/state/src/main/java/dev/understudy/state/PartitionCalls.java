@@ -41,9 +41,9 @@ public interface PartitionCalls {
   void endTerm();
 
   /**
-   * Runs a read after everything given so far, but for other keys' calls that wait for the disk.
-   * It is answered once all that it saw has been given
-   * to be applied, or with {@code NOT_PRIMARY} if the term ends first.
+   * Runs a read after everything given so far, but for other keys' calls that wait for the disk. It
+   * is answered once all that it saw has been given to be applied, or with {@code NOT_PRIMARY} if
+   * the term ends first.
    */
   void read(byte[] command, Answer answer);
 

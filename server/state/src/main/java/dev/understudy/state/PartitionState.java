@@ -1,8 +1,8 @@
 package dev.understudy.state;
 
-import dev.understudy.protocol.Write;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Write;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

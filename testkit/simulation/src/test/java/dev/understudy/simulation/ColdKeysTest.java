@@ -50,7 +50,9 @@ class ColdKeysTest {
       StoryClient.Probe probe = story.client.probe(story.primary());
       List<StoryClient> flood = Stream.generate(() -> new StoryClient(story)).limit(8).toList();
       List<StoryClient.Pending> lists =
-          IntStream.range(0, 400).mapToObj(user -> flood.get(user % 8).send("list", nameOf(user), 9)).toList();
+          IntStream.range(0, 400)
+              .mapToObj(user -> flood.get(user % 8).send("list", nameOf(user), 9))
+              .toList();
       story.run(ofMillis(10));
 
       assertEquals(Status.OVERLOADED, probe.ask());
@@ -107,7 +109,10 @@ class ColdKeysTest {
     assertTrue(story.world.nanos() - start < PROMPT_NANOS);
   }
 
-  /** Groups sort by length, and these lie on both sides of the story's user, so nothing else brings its block in. */
+  /**
+   * Groups sort by length, and these lie on both sides of the story's user, so nothing else brings
+   * its block in.
+   */
   private static String nameOf(int user) {
     return (user % 2 == 0 ? "a" : "after") + user;
   }

@@ -135,7 +135,6 @@ final class Reads {
     private @Nullable Taken nextTwin;
     private boolean wasParked;
 
-
     Taken(Caller caller, ReadRequest request, int weight, long takenNanos, long point) {
       this.caller = caller;
       this.request = request;

@@ -1,7 +1,5 @@
 package dev.understudy.node.replica;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
 import dev.understudy.env.Slots;
 import dev.understudy.node.link.NodeClock;
 import dev.understudy.node.link.RunTimes;
@@ -28,9 +26,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The writes that a partition has taken and not yet answered. */
@@ -218,7 +218,9 @@ public final class Writes {
 
   /** As {@link SystemWork#idleUntilMillis}. A heap service's partition is on the heap anyway. */
   long idleUntilMillis() {
-    if (lastNumberedIndex > led.commitIndex() || parkedSystemWrites > 0 || led.node.enabledVersion != Versions.UNNAMED) {
+    if (lastNumberedIndex > led.commitIndex()
+        || parkedSystemWrites > 0
+        || led.node.enabledVersion != Versions.UNNAMED) {
       return 0;
     }
     return Arrays.stream(works)
@@ -600,7 +602,6 @@ public final class Writes {
 
     /** Since when it has been among the open ones, without a break. */
     private long openNanos;
-
 
     /** 0 until it is numbered. */
     private long index;

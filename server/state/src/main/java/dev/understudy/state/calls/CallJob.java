@@ -1,6 +1,5 @@
 package dev.understudy.state.calls;
 
-import dev.understudy.state.PartitionState.Waiter;
 import dev.understudy.protocol.Effect;
 import dev.understudy.service.call.CallPeek;
 import dev.understudy.state.DiskStore;

@@ -1,9 +1,9 @@
 package dev.understudy.state.calls;
 
-import dev.understudy.state.PartitionState.Movable;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.PartitionState.Completed;
+import dev.understudy.state.PartitionState.Movable;
 import dev.understudy.state.machine.PartitionMachine;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +83,11 @@ final class CallToWrite extends CallJob {
   boolean tryQueueAgain() {
     Entry draft = movable().renumber(request.write());
     if (draft != null) {
-      calls.shared.host.observer().onRenumbered(calls.partition, request.entry().index(), draft.index());
+      calls
+          .shared
+          .host
+          .observer()
+          .onRenumbered(calls.partition, request.entry().index(), draft.index());
       request = request.at(draft);
       calls.queue(this);
     }

@@ -1,7 +1,5 @@
 package dev.understudy.state.calls;
 
-import java.util.Set;
-import java.util.HashSet;
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
@@ -19,8 +17,10 @@ import dev.understudy.state.work.Invocation;
 import dev.understudy.state.work.Track;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package dev.understudy.state.runs;
 
-import dev.understudy.state.runs.file.RunList;
-import dev.understudy.state.runs.file.StoredRuns;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.runs.block.BlockSource;
 import dev.understudy.state.runs.block.CachedReader;
@@ -9,6 +7,8 @@ import dev.understudy.state.runs.block.GroupKeys;
 import dev.understudy.state.runs.block.KeyBound;
 import dev.understudy.state.runs.block.KeyRange;
 import dev.understudy.state.runs.block.SharedKeys;
+import dev.understudy.state.runs.file.RunList;
+import dev.understudy.state.runs.file.StoredRuns;
 import dev.understudy.state.runs.file.Tier;
 import dev.understudy.state.runs.memtable.FrozenMemtable;
 import java.util.ArrayList;

@@ -1,13 +1,12 @@
 package dev.understudy.state.runs;
 
-import dev.understudy.state.runs.block.LayerCursor;
-import dev.understudy.state.runs.block.TreeCursor;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.state.runs.block.Block;
 import dev.understudy.state.runs.block.CachedReader;
 import dev.understudy.state.runs.block.Item;
 import dev.understudy.state.runs.block.KeyBound;
-import dev.understudy.state.runs.block.SharedKeys;
+import dev.understudy.state.runs.block.LayerCursor;
+import dev.understudy.state.runs.block.TreeCursor;
 import dev.understudy.state.runs.file.Run;
 import dev.understudy.state.runs.memtable.Arena;
 import java.util.Arrays;

@@ -1,12 +1,8 @@
 package dev.understudy.state.runs;
 
-import dev.understudy.state.runs.block.SharedKeys;
-import java.util.concurrent.atomic.AtomicLong;
 import dev.understudy.api.Rows;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.rows.ChangeCursor;
-import dev.understudy.state.runs.block.Block;
-import dev.understudy.state.runs.block.BlockSource;
 import dev.understudy.state.runs.block.CachedReader;
 import dev.understudy.state.runs.block.FoundRows;
 import dev.understudy.state.runs.block.GroupKeys;
@@ -14,11 +10,11 @@ import dev.understudy.state.runs.block.Item;
 import dev.understudy.state.runs.block.KeyBound;
 import dev.understudy.state.runs.block.LayerCursor;
 import dev.understudy.state.runs.block.RowCache;
-import dev.understudy.state.runs.block.TreeCursor;
+import dev.understudy.state.runs.block.SharedKeys;
 import dev.understudy.state.runs.difference.ChangedGroups;
 import dev.understudy.state.runs.memtable.FrozenMemtable;
 import dev.understudy.state.runs.memtable.Memtable;
-import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** One group's rows through all layers of its partition. */

@@ -5,7 +5,6 @@ import dev.understudy.env.Work;
 import dev.understudy.state.calls.CallHost;
 import dev.understudy.state.calls.Prefetch;
 import dev.understudy.state.engine.Host;
-import dev.understudy.state.rows.Miss;
 import dev.understudy.state.runs.block.CachedReader;
 import dev.understudy.state.runs.block.Item;
 import dev.understudy.state.runs.block.KeyBound;

@@ -1,7 +1,5 @@
 package dev.understudy.state.runs;
 
-import dev.understudy.state.PartitionState.Completed;
-import dev.understudy.state.PartitionState.Movable;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -20,6 +18,8 @@ import dev.understudy.runtime.Security;
 import dev.understudy.runtime.disk.Storage;
 import dev.understudy.service.encoding.Names;
 import dev.understudy.state.DiskStore;
+import dev.understudy.state.PartitionState.Completed;
+import dev.understudy.state.PartitionState.Movable;
 import dev.understudy.state.StateSettings;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.Engine;

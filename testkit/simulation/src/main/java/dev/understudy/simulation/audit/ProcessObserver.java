@@ -1,6 +1,5 @@
 package dev.understudy.simulation.audit;
 
-import dev.understudy.simulation.check.KeysInOrder;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.World;
 import dev.understudy.env.Environment;
@@ -19,6 +18,7 @@ import dev.understudy.simulation.Deployment;
 import dev.understudy.simulation.Host;
 import dev.understudy.simulation.check.ArchiveCheck;
 import dev.understudy.simulation.check.Checkers;
+import dev.understudy.simulation.check.KeysInOrder;
 import dev.understudy.simulation.check.Rules;
 import dev.understudy.simulation.check.Verdicts;
 import dev.understudy.simulation.trace.Narrator;

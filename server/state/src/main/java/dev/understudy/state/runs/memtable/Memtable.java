@@ -1,10 +1,10 @@
 package dev.understudy.state.runs.memtable;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.understudy.state.runs.block.Item;
 import dev.understudy.state.runs.block.KeyBound;
 import dev.understudy.state.runs.block.LayerCursor;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
