@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-import sys, os; sys.path.insert(0, os.path.dirname(os.path.abspath(__file__)) + '/lib')
+import sys, os; sys.path.insert(0, os.path.dirname(os.path.abspath(__file__)) + '/../rigs/ledger')
 from rig import *
 import collections, tempfile
 A = dict(x.split('=', 1) for x in sys.argv[2:]); seed = int(A.get('seed', 1)); R = random.Random(seed); I = lambda k, d: int(A.get(k, d))

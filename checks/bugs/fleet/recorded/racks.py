@@ -1,7 +1,7 @@
 """A fleet made by `cluster up --hosts` with TLS: five managers' machines, and machines of two nodes in six racks and three zones.
 Clients get sessions of their own, as the servers do, since Linux shares busy cores out by session."""
 import os, sys
-HERE = os.path.dirname(os.path.abspath(__file__)); sys.path.insert(0, HERE + '/../lib')
+HERE = os.path.dirname(os.path.abspath(__file__)); sys.path.insert(0, HERE + '/../../rigs/machines')
 from fleet import *
 from judge import judge
 import collections, ssl
@@ -11,8 +11,8 @@ class Racks(Fleet):
     def __init__(s, machines=12, nodes=24, racks=6, partitions=600, replicas=3, keys=3000, up=()):
         super().__init__(nodes=machines, partitions=partitions, replicas=replicas)
         s.nodes, s.racks, s.keys, s.phases, s.stalls, s.tls, s.classes = nodes, racks, keys, [], [], s.root + '/keys', s.root + '/classes'
-        sources = [f'{HERE}/../../history/lib/ledger/{c}.java' for c in ('Ledger', 'Base', 'StoreLedger')]
-        subprocess.run(['javac', '-proc:none', '-nowarn', '-parameters', '-cp', JARS, '-d', s.classes, HERE + '/../../history/lib/ledger/Recorder.java', *sources], check=True)
+        sources = [f'{HERE}/../../rigs/ledger/ledger/{c}.java' for c in ('Ledger', 'Base', 'StoreLedger')]
+        subprocess.run(['javac', '-proc:none', '-nowarn', '-parameters', '-cp', JARS, '-d', s.classes, HERE + '/../../rigs/ledger/ledger/Recorder.java', *sources], check=True)
         subprocess.run([LAUNCHER, 'keys', s.tls, '--nodes', '64'], check=True, capture_output=True)
         s.context = ssl.create_default_context(cafile=s.tls + '/ca.pem'); s.context.check_hostname = False
         s.context.load_cert_chain(s.tls + '/operator.pem', s.tls + '/operator.key')
