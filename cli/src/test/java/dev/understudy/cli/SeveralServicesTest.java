@@ -211,6 +211,8 @@ class SeveralServicesTest {
     assertEquals(1, on("import", lines, "--json").json().get("applied").asInt());
     on("call", "add", "cat", "jam").exits(0);
     on("watch", "cat", "--count=1").exits(0);
+    on("call", "Points.add", "cat", 1).exits(0);
+    on("call", "Points.close", "cat").exits(0);
     on("for-each", "Points.add", 10).exits(0);
     assertTrue(
         on("check-service", ALL, "--classpath", classes).exits(0).contains("all 4 stored states"));

@@ -165,7 +165,7 @@ public final class ForEach implements KeyJob.Listener {
         SystemGroups.parse(group) == null && SystemGroups.spaceOf(group) != null;
     return isOfPartition
             || (!schema.addedServices().isEmpty()
-                && !RowServices.of(schema, group, row, value).equals(schema.serviceOf(method)))
+                && !RowServices.isOf(schema.serviceOf(method), schema, group, row, value))
         ? null
         : owners.keyOf(group, partition);
   }

@@ -33,7 +33,7 @@ public final class OwnedRows {
       SystemGroups.Space space = SystemGroups.spaceOf(row.group());
       bytes += row.key().length + row.value().length;
       if (space == SystemGroups.Space.EVENTS) {
-        events += EventRows.isEvent(row.key()) ? 1 : 0;
+        events += EventRows.isEvent(row.key()) && !EventRows.isBlank(row.value()) ? 1 : 0;
       } else if (space == SystemGroups.Space.SAVED_STATE) {
         states++;
       } else if (space != SystemGroups.Space.TIMERS) {

@@ -104,7 +104,10 @@ public final class BoundService implements Service {
         return each;
       }
     }
-    throw new VersionGap("is of " + service + ", which this version does not host");
+    throw new VersionGap(
+        "is of "
+            + service
+            + ", which is not among this node's added services. Name every --service, with the same one first");
   }
 
   @Override

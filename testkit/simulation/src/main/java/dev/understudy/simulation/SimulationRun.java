@@ -118,7 +118,7 @@ final class SimulationRun implements Injector.Listener {
               processObserver.checkers.revise(
                   partitionOf(request.key()),
                   request,
-                  service.description().method(request.op()).write()));
+                  latest.description().method(request.op()).write()));
     }
     harms = new DiskHarms(world, cluster, processObserver.checkers, scenario.settings());
     reachabilityTracker = new ReachabilityTracker(world, cluster, processObserver.checkers, harms);

@@ -26,6 +26,13 @@ public final class RowServices {
     };
   }
 
+  /** Whether such a row is that service's, and not what is left of an erased event. */
+  public static boolean isOf(
+      String service, Schema schema, byte[] group, byte[] row, byte[] value) {
+    return of(schema, group, row, value).equals(service)
+        && !(SystemGroups.spaceOf(group) == SystemGroups.Space.EVENTS && EventRows.isBlank(value));
+  }
+
   /** A message that is kept among the timers belongs to the service that it calls. */
   public static String ofTimer(Schema schema, byte[] name, byte[] timer) {
     if (KeptMessage.of(name) == null) {

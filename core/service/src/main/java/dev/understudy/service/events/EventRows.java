@@ -2,7 +2,6 @@ package dev.understudy.service.events;
 
 import dev.understudy.api.Cursor;
 import dev.understudy.api.Rows;
-import dev.understudy.api.Text;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Records;
 import dev.understudy.service.encoding.TaggedValue;
@@ -117,8 +116,8 @@ public final class EventRows {
   }
 
   /** Whether {@link #blank} has written that row of an event. */
-  public static boolean isBlank(Text row) {
-    return TaggedValue.decode(valueIn(row.toBytes())).isErased();
+  public static boolean isBlank(byte[] row) {
+    return TaggedValue.decode(valueIn(row)).isErased();
   }
 
   private static byte[] valueIn(byte[] row) {

@@ -191,7 +191,7 @@ final class PartitionGroups implements SystemWork {
       groups.forEach(progress -> progress.onRemoved(owner.key(), event));
     } else if (EventRows.isEvent(name)) {
       StoredEvent event = EventRows.eventIn(owner.key(), name, row.toBytes()).event();
-      if (EventRows.isBlank(row)) {
+      if (EventRows.isBlank(row.toBytes())) {
         all.parts.env().reached("a service erases its events from among others");
         groups.forEach(progress -> progress.onRemoved(owner.key(), null));
       }

@@ -172,7 +172,7 @@ final class PartitionWatchers implements SystemWork {
               (row != null) == EventRows.isEvent(name) ? SystemGroups.parse(group) : null;
           if (owner == null || owner.space() != SystemGroups.Space.EVENTS) {
             return;
-          } else if (row == null || EventRows.isBlank(row)) {
+          } else if (row == null || EventRows.isBlank(row.toBytes())) {
             runs.remove(owner.key());
             feedEnd = null;
             if (erased.add(owner.key())) {

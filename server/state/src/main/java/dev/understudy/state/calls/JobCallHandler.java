@@ -6,6 +6,7 @@ import dev.understudy.service.rows.SystemRows;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.machine.Visit;
+import dev.understudy.state.machine.VisitIfThere;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a call of a `for-each` or an import. One that fails is passed all the same, and noted. */
@@ -22,7 +23,9 @@ record JobCallHandler(SystemCommand command, Passing failed) implements SystemHa
 
   @Override
   public boolean claim(KeyedStore store, Instance instance) {
-    return command.claim(store);
+    return command instanceof VisitIfThere visit
+        ? visit.claim(store, instance.schema())
+        : command.claim(store);
   }
 
   @Override

@@ -1,9 +1,12 @@
 package dev.understudy.state.machine;
 
+import dev.understudy.service.erasure.RowServices;
 import dev.understudy.service.events.EventRows;
 import dev.understudy.service.rows.KeyedStore;
 import dev.understudy.service.rows.RowLimits;
 import dev.understudy.service.rows.SystemGroups;
+import dev.understudy.service.schema.Schema;
+import java.util.function.BiPredicate;
 
 /**
  * A visit to a key that may have been erased since it was listed. If the one that was seen is
@@ -29,6 +32,16 @@ public record VisitIfThere(Visit visit, byte[] group) implements SystemCommand {
 
   @Override
   public boolean claim(KeyedStore store) {
+    return claim(store, (row, value) -> true);
+  }
+
+  /** A key's timers and events are those of all services, and only the called one's count. */
+  public boolean claim(KeyedStore store, Schema schema) {
+    String service = schema.serviceOf(schema.methodOf(call()));
+    return claim(store, (row, value) -> RowServices.isOf(service, schema, group, row, value));
+  }
+
+  private boolean claim(KeyedStore store, BiPredicate<byte[], byte[]> counts) {
     if (!visit.claim(store)) {
       return false;
     }
@@ -41,8 +54,9 @@ public record VisitIfThere(Visit visit, byte[] group) implements SystemCommand {
             (key, value) -> {
               // The head of a key's events outlasts them.
               isThere[0] =
-                  SystemGroups.spaceOf(group) != SystemGroups.Space.EVENTS
-                      || EventRows.isEvent(key);
+                  (SystemGroups.spaceOf(group) != SystemGroups.Space.EVENTS
+                          || EventRows.isEvent(key))
+                      && counts.test(key, value);
               return !isThere[0];
             });
     if (!isThere[0]) {

@@ -236,7 +236,7 @@ public final class EventsInOrder {
             } else if (EventRows.isEvent(name)) {
               Committed known = followed.byCursor.get(EventRows.cursorIn(name));
               if (known != null
-                  && EventRows.isBlank(row)
+                  && EventRows.isBlank(row.toBytes())
                   && !followed.givenUp.contains(known.event.cursor())) {
                 known.wasBlanked = true;
               } else {

@@ -1,7 +1,6 @@
 package dev.understudy.workload.check;
 
 import dev.understudy.api.ServiceException;
-import dev.understudy.service.BoundService;
 import dev.understudy.service.schema.Signature;
 import dev.understudy.workload.history.Request;
 import java.util.Objects;
@@ -15,7 +14,7 @@ final class KeyModel {
   boolean hasReadTheClock;
 
   private final Reruns reruns;
-  private final BoundService service;
+
   private final ModelInstance machine;
 
   KeyModel(Reruns reruns, String key) {
@@ -25,12 +24,11 @@ final class KeyModel {
   private KeyModel(Reruns reruns, ModelStore store, byte[] saved) {
     this.reruns = reruns;
     this.store = store;
-    service = reruns.versions().get(0);
-    machine = new ModelInstance(service, store, () -> {}, reruns.watcher(), saved);
+    machine = new ModelInstance(reruns.versions().get(0), store, () -> {}, reruns, saved);
   }
 
   Signature methodOf(Request request) {
-    return service.description().method(request.op());
+    return reruns.methodOf(request);
   }
 
   /** The result, or null if a node would drop the call. */

@@ -24,21 +24,19 @@ final class ModelInstance {
 
   /** The state is empty if none has been saved. */
   ModelInstance(
-      BoundService service,
-      KeyedStore store,
-      Runnable onContextUsed,
-      HostedMachine.Watcher watcher,
-      byte[] saved) {
+      BoundService service, KeyedStore store, Runnable onContextUsed, Reruns reruns, byte[] saved) {
     Schema schema = service.description();
+    // A version that adds services must find the first one's state where it keeps the others'.
+    boolean isAlone = reruns.latest().description().addedServices().isEmpty();
     Function<String, StateMachine> opener =
         name -> {
           Supplier<StateMachine> own =
               () -> service.open(ServiceStore.of(store, name), onContextUsed);
-          return schema.addedServices().isEmpty() || schema.keyState(name) == null
+          return isAlone || schema.keyState(name) == null
               ? own.get()
               : new ModelKeyState(service, name, store, own);
         };
-    instances = () -> new HostedMachine(ServiceSwitch.open(schema, opener), watcher);
+    instances = () -> new HostedMachine(ServiceSwitch.open(schema, opener), reruns.watcher());
     this.service = service;
     this.saved = saved;
   }

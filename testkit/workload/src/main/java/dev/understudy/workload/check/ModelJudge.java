@@ -75,7 +75,7 @@ final class ModelJudge implements Judge {
     List<Step> unanswered = new ArrayList<>();
     for (Request request :
         requests.stream().sorted(Comparator.comparingLong(Request::startNanos)).toList()) {
-      Signature method = service.description().method(request.op());
+      Signature method = reruns.methodOf(request);
       if (wasDropped(request)) {
         continue;
       }
@@ -203,7 +203,7 @@ final class ModelJudge implements Judge {
             .map(Step::request)
             .sorted(Comparator.comparingLong(Request::startNanos))
             .toList();
-    return new RepeatedRuns(service, reruns.watcher(), trial.key, calls).difference();
+    return new RepeatedRuns(service, reruns, trial.key, calls).difference();
   }
 
   /** What all the orders that are tried for one key share. */
@@ -331,7 +331,7 @@ final class ModelJudge implements Judge {
 
     private ModelInstance open(int wanted) {
       return new ModelInstance(
-          versions.get(wanted), store, () -> trial.usedContext = true, reruns.watcher(), heap);
+          versions.get(wanted), store, () -> trial.usedContext = true, reruns, heap);
     }
 
     /** Saves the state, and places the reads that it explains. */

@@ -19,8 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Runs one key's calls several times in one order, each time from no data, in a new copy of the
  * service's classes and at another real time. Whatever then differs is not in the service's state.
  */
-record RepeatedRuns(
-    BoundService service, HostedMachine.Watcher watcher, String key, List<Request> calls) {
+record RepeatedRuns(BoundService service, Reruns reruns, String key, List<Request> calls) {
   /** A coin that the service tosses may fall the same way twice. */
   private static final int REPEATS = 16;
 
@@ -73,10 +72,10 @@ record RepeatedRuns(
 
   private List<Step> run(BoundService code) {
     ModelStore store = new ModelStore(key);
-    ModelInstance machine = new ModelInstance(code, store, () -> {}, watcher, new byte[0]);
+    ModelInstance machine = new ModelInstance(code, store, () -> {}, reruns, new byte[0]);
     List<Step> steps = new ArrayList<>();
     for (Request call : calls) {
-      Signature method = service.description().method(call.op());
+      Signature method = reruns.methodOf(call);
       byte[] command = ModelJudge.command(method, call);
       byte[] result =
           method.write()

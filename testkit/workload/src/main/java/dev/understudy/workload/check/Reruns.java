@@ -2,6 +2,8 @@ package dev.understudy.workload.check;
 
 import dev.understudy.service.BoundService;
 import dev.understudy.service.rows.KeyedStore;
+import dev.understudy.service.schema.Schema;
+import dev.understudy.service.schema.Signature;
 import dev.understudy.workload.history.Request;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -21,6 +23,17 @@ public interface Reruns {
 
   /** The versions of the service that the cluster has had, oldest first. */
   List<BoundService> versions();
+
+  /** In the oldest version that has it. A later one's messages and timers may call a new method. */
+  default Signature methodOf(Request request) {
+    Schema first = versions().get(0).description();
+    boolean isNew = first.methods().stream().noneMatch(each -> each.name().equals(request.op()));
+    return (isNew ? latest().description() : first).method(request.op());
+  }
+
+  default BoundService latest() {
+    return versions().get(versions().size() - 1);
+  }
 
   /** Null if the write never took effect, or if that is not known. */
   @Nullable Inputs inputsOf(Request write);
