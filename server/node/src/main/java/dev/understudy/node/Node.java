@@ -107,7 +107,7 @@ public final class Node {
         observer,
         log -> {
           openLog = log;
-          log.partitions().forEach(each -> Replica.keepEntriesForStandIns(log.partition(each)));
+          log.partitions().forEach(each -> Replica.keepEntriesForOthers(log.partition(each)));
           Switchboard switchboard = new Switchboard(env, log.cluster(), log.self());
           level.applyTo(switchboard);
           NodeStates.open(

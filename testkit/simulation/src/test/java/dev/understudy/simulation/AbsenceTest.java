@@ -123,6 +123,27 @@ class AbsenceTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void withinTheLogsReachItTakesNoCopyThoughAllOthersHaveLostPower(int streams) {
+    try (Story story =
+        Story.withSmallLog(1, "disk", "32KB", "fleet.partitions", 1 + 9 * streams, "settings.streams", streams,
+            "settings.log_bytes", "8MB", "workload.keep", KEPT)) {
+      int absent = leaveOneBehind(story);
+      List<Integer> others = List.of(story.primary(), story.backups().get(0));
+      others.forEach(node -> story.stop(node, Machine::powerLoss));
+      others.forEach(story::start);
+      append(story, HOT_USERS, ROUNDS - 2);
+      append(story, HOT_USERS, ROUNDS - 1);
+      story.run(ofSeconds(5));
+
+      story.start(absent);
+
+      assertHasEveryRow(story, absent);
+      assertEquals(0, story.count(Seen.copyReceived()));
+    }
+  }
+
+  @ParameterizedTest
   @CsvSource({"0, 0", "0, 3", "0, 8", "1, 0", "1, 3", "1, 8"})
   void aPowerLossOnTheWayCostsNoFullCopy(int streams, int afterMillis) {
     try (Story story = story(streams)) {

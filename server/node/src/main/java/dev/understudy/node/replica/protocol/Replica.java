@@ -96,6 +96,9 @@ public final class Replica {
   /** Takes up the role that the first configuration gives. */
   public void start() {
     forEachPeer(config, Link::retain);
+    // A member may have left at any time before this boot.
+    retaining = true;
+    log.retainAfter(log.baseIndex());
     onConfigured(true);
     if (!member && isIntact() && primary() == null) {
       // A former would otherwise begin its replay only once its primary sends it what it has
@@ -234,15 +237,25 @@ public final class Replica {
     log.keepAll(config != null && config.keepsAllOfItsLog());
   }
 
-  /** The same at a start, when the log may be trimmed before any manager has been heard. */
-  public static void keepEntriesForStandIns(PartitionLog log) {
-    keepEntriesForStandIns(log, StoredConfig.in(log.note()));
+  /**
+   * Comes at a start, when the log may be trimmed before any manager has been heard. It no longer
+   * knows when a member left, so it keeps all that it has.
+   */
+  public static void keepEntriesForOthers(PartitionLog log) {
+    Config stored = StoredConfig.in(log.note());
+    keepEntriesForStandIns(log, stored);
+    if (stored != null && !isWhole(stored)) {
+      log.retainAfter(log.baseIndex());
+    }
+  }
+
+  private static boolean isWhole(Config config) {
+    return config.formers().isEmpty() && config.learners().isEmpty() && config.filling().isEmpty();
   }
 
   private void updateRetention() {
     keepEntriesForStandIns(log, config);
-    boolean whole =
-        config.formers().isEmpty() && config.learners().isEmpty() && config.filling().isEmpty();
+    boolean whole = isWhole(config);
     if (retaining == whole) {
       retaining = !whole;
       log.retainAfter(whole ? Long.MAX_VALUE : commitIndex);
