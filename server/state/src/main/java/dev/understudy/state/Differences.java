@@ -3,19 +3,17 @@ package dev.understudy.state;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.LogSummary;
-import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.Room;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.machine.Position;
-import dev.understudy.state.runs.RunImport;
+import dev.understudy.state.runs.RunState;
 import dev.understudy.state.runs.ShardedState;
 import dev.understudy.state.runs.difference.DifferenceImport;
 import dev.understudy.state.runs.difference.KeptChanges;
 import dev.understudy.state.streams.StreamEngine;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Says when one state gives a difference, and when it takes one. It ends with that state. */
@@ -100,7 +98,6 @@ final class Differences {
     // It would miss the terms of what the import applies.
     end();
     int number = handle.partition;
-    PartitionRanges ofStream = engine.partitionsOf(number);
     DifferenceImport.Shelved shelved =
         new DifferenceImport.Shelved() {
           @Override
@@ -114,17 +111,12 @@ final class Differences {
           }
 
           @Override
-          public @Nullable IntPredicate partitionsOfStream() {
-            return ofStream == null ? null : ofStream::contains;
-          }
-
-          @Override
-          public Snapshots.Import startImport(RunImport.Blocks blocks) {
+          public Snapshots.Import startImport(List<RunState> under) {
             node.evictFor(number);
             return engine.startImport(
                 number,
                 end,
-                blocks,
+                under,
                 built -> {
                   node.env.reached("copy: a difference is installed");
                   handle.install(built, end);
@@ -137,6 +129,6 @@ final class Differences {
             isUnfit = true;
           }
         };
-    return new DifferenceImport(node.env, number, shelved, baseIndex, node.idWindowMillis());
+    return new DifferenceImport(node.env, number, shelved, baseIndex);
   }
 }

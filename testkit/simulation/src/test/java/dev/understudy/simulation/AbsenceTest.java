@@ -126,8 +126,18 @@ class AbsenceTest {
   @ValueSource(ints = {0, 1})
   void withinTheLogsReachItTakesNoCopyThoughAllOthersHaveLostPower(int streams) {
     try (Story story =
-        Story.withSmallLog(1, "disk", "32KB", "fleet.partitions", 1 + 9 * streams, "settings.streams", streams,
-            "settings.log_bytes", "8MB", "workload.keep", KEPT)) {
+        Story.withSmallLog(
+            1,
+            "disk",
+            "32KB",
+            "fleet.partitions",
+            1 + 9 * streams,
+            "settings.streams",
+            streams,
+            "settings.log_bytes",
+            "8MB",
+            "workload.keep",
+            KEPT)) {
       int absent = leaveOneBehind(story);
       List<Integer> others = List.of(story.primary(), story.backups().get(0));
       others.forEach(node -> story.stop(node, Machine::powerLoss));

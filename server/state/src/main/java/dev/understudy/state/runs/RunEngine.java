@@ -202,7 +202,7 @@ public final class RunEngine implements Engine {
 
   @Override
   public Snapshots.Import startImport(int partition, Position position, Consumer<LiveState> built) {
-    return startImport(new RunImport.OfPartition(partition, position), built);
+    return startImport(new SnapshotBlocks(host, partition, position, false), built);
   }
 
   /** The blocks are of one lone partition. */
@@ -210,7 +210,6 @@ public final class RunEngine implements Engine {
     return RunImport.ofOneShard(
         this,
         blocks,
-        false,
         (from, stored, done) -> {
           catalog.list(from, stored, () -> {});
           from.endOnceListed(() -> install(from, stored, built), done);

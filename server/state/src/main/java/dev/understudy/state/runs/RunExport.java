@@ -23,7 +23,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Hands a partition's layers to a copy. It writes nothing, so it works on a full disk too. */
-final class RunExport implements Snapshots.Export, FrozenPartition.Holder {
+final class RunExport implements FrozenPartition.Holder {
   /** A trip to the bulk worker takes a turn of the loop, so several blocks share one. */
   private static final int BYTES_A_TRIP = 800 << 10;
 
@@ -161,8 +161,12 @@ final class RunExport implements Snapshots.Export, FrozenPartition.Holder {
 
   @Override
   public Snapshots.@Nullable Export asFiles(byte[] atHand) {
-    byte[] identity = new RunImport.OfPartition(state.partition, whole.position()).identity();
-    return part == null ? FileExport.of(this, List.of(whole), identity, false, atHand) : null;
+    return part == null ? FileExport.of(this, List.of(whole), identity(), false, atHand) : null;
+  }
+
+  @Override
+  public byte[] identity() {
+    return SnapshotBlocks.identityOf(state.partition, whole.position());
   }
 
   @Override

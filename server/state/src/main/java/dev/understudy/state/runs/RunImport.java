@@ -9,6 +9,7 @@ import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.runs.file.RunBuilder;
 import dev.understudy.state.runs.file.RunOutput;
 import dev.understudy.state.runs.file.StoredRuns;
 import dev.understudy.state.runs.shipping.FileImport;
@@ -19,7 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a copy to files that are not listed until it is whole. Rows become one run. */
+/** Writes a copy to files that are not listed until it is whole. */
 public final class RunImport implements Snapshots.Import {
   /** Each trip to the bulk worker and the disk takes two turns of the loop, so blocks share one. */
   private static final int WAITING_BYTES = 1 << 20;
@@ -43,48 +44,22 @@ public final class RunImport implements Snapshots.Import {
   /** Null unless the copy is one of runs. */
   private @Nullable FileImport files;
 
-  // These belong to the bulk worker.
-  private final ImportedRuns runs;
-  private List<StoredRuns> made = List.of();
-
-  /** Takes apart the blocks of a copy, on the bulk worker. */
+  /** Takes apart the blocks of a copy. */
   public interface Blocks {
-    void read(byte[] block, ImportedRuns into);
+    /** This and the next run on the bulk worker, and all others on the loop. */
+    void read(byte[] block, RunBuilder into);
 
-    /** What a copy of runs must say of itself. This and the next are asked on the loop. */
+    /** Comes after the last block. */
+    default void end(RunBuilder builder, long hour) {}
+
+    /** The copy, once its runs are synced. It is listed in this turn. */
+    List<StoredRuns> shards() throws IOException;
+
+    /** What a copy of runs must say of itself. */
     byte[] identity();
 
     /** Whether a shard that such a copy has brought is of the expected partitions. */
     boolean expects(StoredRuns shard);
-
-    /** The copy, given the shards that its rows have made. It is listed in this turn. */
-    default List<StoredRuns> complete(List<StoredRuns> made) throws IOException {
-      return made;
-    }
-  }
-
-  /** Those of one partition's snapshot. */
-  record OfPartition(int partition, Position position) implements Blocks {
-    @Override
-    public void read(byte[] block, ImportedRuns into) {
-      into.add(partition, position, block, 0, block.length);
-    }
-
-    @Override
-    public byte[] identity() {
-      return new Encoder(16)
-          .putVar(partition)
-          .putVar(position.index())
-          .putVar(position.term())
-          .toBytes();
-    }
-
-    @Override
-    public boolean expects(StoredRuns shard) {
-      return !shard.isShared()
-          && shard.positions().size() == 1
-          && shard.positions().positionOf(partition).equals(position);
-    }
   }
 
   /** Takes the runs once they are synced. Unless it lists or holds them, the file goes. */
@@ -92,19 +67,12 @@ public final class RunImport implements Snapshots.Import {
     void onWritten(RunImport from, T made, Completion done);
   }
 
-  /** The partitions make one shard. */
   public RunImport(RunEngine engine, Blocks blocks, Ending<List<StoredRuns>> ending) {
-    this(engine, blocks, true, ending);
-  }
-
-  private RunImport(
-      RunEngine engine, Blocks blocks, boolean isShared, Ending<List<StoredRuns>> ending) {
     this.engine = engine;
     this.blocks = blocks;
     this.ending = ending;
     env = engine.host.env();
     output = new RunOutput(env, engine.catalog, Lane.BULK, new Encoder(0));
-    runs = new ImportedRuns(engine.host, output.builder, isShared);
   }
 
   /** The blocks are those of one snapshot. */
@@ -114,15 +82,14 @@ public final class RunImport implements Snapshots.Import {
       Position position,
       boolean isShared,
       Ending<StoredRuns> ending) {
-    return ofOneShard(engine, new OfPartition(partition, position), isShared, ending);
+    return ofOneShard(
+        engine, new SnapshotBlocks(engine.host, partition, position, isShared), ending);
   }
 
-  static RunImport ofOneShard(
-      RunEngine engine, Blocks blocks, boolean isShared, Ending<StoredRuns> ending) {
+  static RunImport ofOneShard(RunEngine engine, Blocks blocks, Ending<StoredRuns> ending) {
     return new RunImport(
         engine,
         blocks,
-        isShared,
         (from, made, done) -> {
           if (made.size() != 1) {
             done.onComplete(new IOException("the snapshot ends early"));
@@ -174,7 +141,7 @@ public final class RunImport implements Snapshots.Import {
     waiting = new ArrayList<>();
     waitingBytes = 0;
     besideLoop(
-        () -> taken.forEach(block -> blocks.read(block, runs)),
+        () -> taken.forEach(block -> blocks.read(block, output.builder)),
         this::writeIfWorthIt,
         this::onWorked);
   }
@@ -213,7 +180,7 @@ public final class RunImport implements Snapshots.Import {
     long hour = engine.hour();
     Runnable written = () -> complete(done);
     besideLoop(
-        () -> made = runs.end(hour),
+        () -> blocks.end(output.builder, hour),
         () -> output.write(true, unlessEnded(orFail(written, done))),
         done);
   }
@@ -221,7 +188,7 @@ public final class RunImport implements Snapshots.Import {
   private void complete(Completion done) {
     List<StoredRuns> shards;
     try {
-      shards = blocks.complete(made);
+      shards = blocks.shards();
     } catch (IOException failure) {
       done.onComplete(failure);
       return;

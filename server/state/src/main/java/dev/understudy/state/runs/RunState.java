@@ -216,6 +216,11 @@ public final class RunState implements ShardedState {
   }
 
   @Override
+  public RunEngine engine() {
+    return engine;
+  }
+
+  @Override
   public List<Shard> shards() {
     return List.of(shard);
   }

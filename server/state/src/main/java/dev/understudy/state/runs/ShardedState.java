@@ -6,6 +6,8 @@ import java.util.List;
 
 /** A state of the disk store: a lone partition's, or a stream's. */
 public interface ShardedState extends LiveState {
+  RunEngine engine();
+
   Collection<Shard> shards();
 
   /** Those that have been used, in ascending order. */

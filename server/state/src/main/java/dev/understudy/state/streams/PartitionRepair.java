@@ -7,6 +7,7 @@ import dev.understudy.protocol.wire.Records;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.runs.RunImport;
+import dev.understudy.state.runs.difference.DifferenceBlocks;
 import dev.understudy.state.runs.file.StoredRuns;
 import dev.understudy.state.runs.file.StoredStream;
 import java.io.IOException;
@@ -35,7 +36,8 @@ public final class PartitionRepair {
   public Snapshots.Import startImport(Position position) {
     return new RunImport(
         stream.engine,
-        new StreamBlocks(StoredStream.exactlyAt(stream.number, wanted, position)),
+        new DifferenceBlocks(
+            stream.engine, StoredStream.exactlyAt(stream.number, wanted, position), List.of()),
         (from, copies, done) -> install(from, position, copies, done));
   }
 

@@ -11,6 +11,7 @@ import dev.understudy.state.machine.Position;
 import dev.understudy.state.runs.RunEngine;
 import dev.understudy.state.runs.RunImport;
 import dev.understudy.state.runs.RunState;
+import dev.understudy.state.runs.difference.DifferenceBlocks;
 import dev.understudy.state.runs.file.Ancestor;
 import dev.understudy.state.runs.file.StoredRuns;
 import dev.understudy.state.runs.file.StoredStream;
@@ -245,27 +246,22 @@ public final class StreamEngine implements Engine {
 
   @Override
   public Snapshots.Import startImport(int number, Position position, Consumer<LiveState> built) {
-    PartitionRanges partitions = known.get(number);
-    return partitions == null
-        ? runs.startImport(number, position, built)
-        : startImport(
-            number,
-            position,
-            new StreamBlocks(StoredStream.exactlyAt(number, partitions, position)),
-            built);
+    return known.containsKey(number)
+        ? startImport(number, position, List.of(), built)
+        : runs.startImport(number, position, built);
   }
 
-  /** The same, for a copy whose blocks have another format. */
+  /** The same for a difference, which lies on those partitions' runs. */
   public Snapshots.Import startImport(
-      int number, Position position, RunImport.Blocks blocks, Consumer<LiveState> built) {
+      int number, Position position, List<RunState> under, Consumer<LiveState> built) {
     PartitionRanges partitions = known.get(number);
     if (partitions == null) {
-      return runs.startImport(blocks, built);
+      return runs.startImport(new DifferenceBlocks(runs, number, position, under), built);
     }
     StoredStream stream = StoredStream.exactlyAt(number, partitions, position);
     return new RunImport(
         runs,
-        blocks,
+        new DifferenceBlocks(runs, stream, under),
         (from, made, done) -> {
           runs.catalog.listCopy(from, stream, made);
           from.endOnceListed(() -> built.accept(install(from, stream, made)), done);

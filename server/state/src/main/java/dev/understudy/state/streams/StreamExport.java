@@ -1,9 +1,9 @@
 package dev.understudy.state.streams;
 
-import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.state.copy.Snapshots;
-import dev.understudy.state.machine.Position;
+import dev.understudy.state.runs.RunEngine;
 import dev.understudy.state.runs.RunState;
+import dev.understudy.state.runs.difference.DifferenceExport;
 import dev.understudy.state.runs.file.StoredStream;
 import dev.understudy.state.runs.shipping.FileExport;
 import dev.understudy.state.runs.shipping.FrozenPartition;
@@ -12,27 +12,28 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The frozen states of a stream's partitions, one after another, as {@link StreamBlocks}. */
-final class StreamExport implements Snapshots.Export, FrozenPartition.Holder {
+/**
+ * The frozen states of a stream's partitions. They go as files, or as a difference from nothing.
+ */
+final class StreamExport implements FrozenPartition.Holder {
+  private final RunEngine engine;
   private final StoredStream stream;
-
-  /** By partition, those that have blocks left. */
-  private final TreeMap<Integer, Snapshots.Export> left = new TreeMap<>();
-
-  private final Encoder block = new Encoder(256);
-  private long estimatedBytes;
+  private final TreeMap<Integer, FrozenPartition.Holder> parts = new TreeMap<>();
+  private Snapshots.@Nullable Export rows;
   private int unanswered;
-  private boolean hasGivenHead;
-  private boolean closed;
 
-  private StreamExport(StoredStream stream) {
+  private StreamExport(RunEngine engine, StoredStream stream) {
+    this.engine = engine;
     this.stream = stream;
   }
 
   /** All are asked in this turn, so each is frozen after the same entry of the stream. */
   static void open(
-      StoredStream stream, List<RunState> states, Consumer<Snapshots.@Nullable Export> then) {
-    StreamExport whole = new StreamExport(stream);
+      RunEngine engine,
+      StoredStream stream,
+      List<RunState> states,
+      Consumer<Snapshots.@Nullable Export> then) {
+    StreamExport whole = new StreamExport(engine, stream);
     whole.unanswered = states.size();
     if (states.isEmpty()) {
       then.accept(whole);
@@ -41,16 +42,16 @@ final class StreamExport implements Snapshots.Export, FrozenPartition.Holder {
       state.export(
           part -> {
             if (part != null) {
-              whole.left.put(state.partition, part);
-              whole.estimatedBytes += part.estimatedBytes();
+              whole.parts.put(state.partition, (FrozenPartition.Holder) part);
             }
             if (--whole.unanswered > 0) {
               return;
             }
-            if (whole.left.size() < states.size()) {
+            boolean isWhole = whole.parts.size() == states.size();
+            if (!isWhole) {
               whole.close();
             }
-            then.accept(whole.closed ? null : whole);
+            then.accept(isWhole ? whole : null);
           });
     }
   }
@@ -67,51 +68,41 @@ final class StreamExport implements Snapshots.Export, FrozenPartition.Holder {
 
   @Override
   public long estimatedBytes() {
-    return estimatedBytes;
+    return parts.values().stream().mapToLong(Snapshots.Export::estimatedBytes).sum();
   }
 
   @Override
   public List<FrozenPartition> frozen() {
-    return left.values().stream()
-        .flatMap(part -> ((FrozenPartition.Holder) part).frozen().stream())
-        .toList();
+    return parts.values().stream().flatMap(part -> part.frozen().stream()).toList();
+  }
+
+  @Override
+  public byte[] identity() {
+    return stream.identity();
   }
 
   @Override
   public Snapshots.@Nullable Export asFiles(byte[] atHand) {
-    return FileExport.of(this, frozen(), StreamBlocks.head(stream), true, atHand);
+    return FileExport.of(this, frozen(), identity(), true, atHand);
   }
 
   @Override
   public void next(Consumer<byte @Nullable []> then, Runnable failed) {
-    if (!hasGivenHead) {
-      hasGivenHead = true;
-      then.accept(StreamBlocks.head(stream));
-    } else if (left.isEmpty() || block.length() >= Snapshots.BLOCK_BYTES / 4) {
-      byte[] bytes = block.length() == 0 ? null : block.toBytes();
-      block.clear();
-      then.accept(bytes);
-    } else {
-      int partition = left.firstKey();
-      Snapshots.Export part = left.firstEntry().getValue();
-      part.next(
-          bytes -> {
-            if (bytes == null) {
-              left.remove(partition);
-              part.close();
-            } else {
-              StreamBlocks.append(block, partition, new Position(part.index(), part.term()), bytes);
-            }
-            next(then, failed);
-          },
-          failed);
-    }
+    rows = rows == null ? DifferenceExport.fromNothing(engine, this, this::release) : rows;
+    rows.next(then, failed);
   }
 
   @Override
   public void close() {
-    closed = true;
-    left.values().forEach(Snapshots.Export::close);
-    left.clear();
+    if (rows == null) {
+      release();
+    } else {
+      rows.close();
+    }
+  }
+
+  private void release() {
+    parts.values().forEach(Snapshots.Export::close);
+    parts.clear();
   }
 }

@@ -230,6 +230,11 @@ public final class StreamState implements ShardedState {
   }
 
   @Override
+  public RunEngine engine() {
+    return engine;
+  }
+
+  @Override
   public List<Shard> shards() {
     return partitions.shards();
   }
@@ -436,6 +441,7 @@ public final class StreamState implements ShardedState {
       then.accept(null);
     } else {
       StreamExport.open(
+          engine,
           StoredStream.exactlyAt(number, wanted, applied),
           partitions
               .used()

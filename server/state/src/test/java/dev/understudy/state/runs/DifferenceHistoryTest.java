@@ -23,6 +23,7 @@ import dev.understudy.state.StateSettings;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.runs.difference.DifferenceBlocks;
 import dev.understudy.state.runs.difference.DifferenceImport;
 import dev.understudy.state.runs.difference.KeptChanges;
 import dev.understudy.state.runs.file.Run;
@@ -37,7 +38,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -192,8 +192,7 @@ class DifferenceHistoryTest {
   /** Returns whether it has ended. A fault may come at any step. */
   private boolean install(List<byte[]> blocks, boolean hasFault) {
     receiver.flush();
-    Snapshots.Import copy =
-        new DifferenceImport(receiver.engine.host.env(), 0, receiver, 0, 60_000);
+    Snapshots.Import copy = new DifferenceImport(receiver.engine.host.env(), 0, receiver, 0);
     int faultAt = hasFault ? random.nextInt(blocks.size() + 1) : -1;
     IOException failure = null;
     for (int next = 0; next <= blocks.size() && failure == null; next++) {
@@ -220,6 +219,11 @@ class DifferenceHistoryTest {
     assertNull(hasFault ? null : failure);
     copy.abandon();
     return failure == null;
+  }
+
+  private StoredStream stream() {
+    PartitionRanges all = PartitionRanges.of(IntStream.range(0, partitions).toArray());
+    return StoredStream.exactlyAt(STREAM, all, Position.EMPTY);
   }
 
   private <T> T await(Consumer<Consumer<T>> call) {
@@ -337,29 +341,32 @@ class DifferenceHistoryTest {
             part -> {
               parts.add(part);
               if (parts.size() == used.size()) {
-                then.accept(new Together(parts));
+                then.accept(
+                    new Together(
+                        parts,
+                        partitions == 1
+                            ? SnapshotBlocks.identityOf(0, Position.EMPTY)
+                            : stream().identity()));
               }
             });
       }
     }
 
     @Override
-    public Snapshots.Import startImport(RunImport.Blocks blocks) {
+    public Snapshots.Import startImport(List<RunState> under) {
       if (partitions == 1) {
         return engine.startImport(
-            blocks,
+            new DifferenceBlocks(engine, 0, Position.EMPTY, under),
             built -> {
               states.get(0).close();
               attach();
             });
       }
-      PartitionRanges all = PartitionRanges.of(IntStream.range(0, partitions).toArray());
       return new RunImport(
           engine,
-          blocks,
+          new DifferenceBlocks(engine, stream(), under),
           (from, made, done) -> {
-            engine.catalog.listCopy(
-                from, StoredStream.exactlyAt(STREAM, all, Position.EMPTY), made);
+            engine.catalog.listCopy(from, stream(), made);
             from.endOnceListed(() -> replace(from, made), done);
           });
     }
@@ -387,8 +394,8 @@ class DifferenceHistoryTest {
     }
 
     @Override
-    public IntPredicate partitionsOfStream() {
-      return partitions == 1 ? null : number -> number < partitions;
+    public RunEngine engine() {
+      return engine;
     }
 
     @Override
@@ -448,8 +455,8 @@ class DifferenceHistoryTest {
     public void close() {}
   }
 
-  private record Together(List<Snapshots.Export> parts)
-      implements Snapshots.Export, FrozenPartition.Holder {
+  private record Together(List<Snapshots.Export> parts, byte[] identity)
+      implements FrozenPartition.Holder {
     @Override
     public List<FrozenPartition> frozen() {
       return parts.stream()

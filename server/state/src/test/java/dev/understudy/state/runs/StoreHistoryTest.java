@@ -18,7 +18,6 @@ import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
-import dev.understudy.state.runs.file.StoredRuns;
 import dev.understudy.state.runs.shipping.FileExport;
 import dev.understudy.state.runs.shipping.FrozenPartition;
 import java.io.IOException;
@@ -198,8 +197,7 @@ class StoreHistoryTest implements Host.Events {
     }
     if (export != null && index > 0 && random.nextBoolean()) {
       List<FrozenPartition> frozen = ((FrozenPartition.Holder) export).frozen();
-      byte[] identity =
-          new RunImport.OfPartition(partition.number, new Position(index, 1)).identity();
+      byte[] identity = SnapshotBlocks.identityOf(partition.number, new Position(index, 1));
       Snapshots.Export files = FileExport.of(export, frozen, identity, isShared, new byte[0]);
       export = files == null ? export : files;
     }
@@ -242,28 +240,14 @@ class StoreHistoryTest implements Host.Events {
             partition.promised = position.index();
           });
     }
-    RunImport.OfPartition lone = new RunImport.OfPartition(partition.number, position);
-    return new RunImport(
+    return RunImport.ofPartition(
         engine,
-        new RunImport.Blocks() {
-          @Override
-          public void read(byte[] block, ImportedRuns into) {
-            lone.read(block, into);
-          }
-
-          @Override
-          public byte[] identity() {
-            return lone.identity();
-          }
-
-          @Override
-          public boolean expects(StoredRuns brought) {
-            return brought.isShared() && brought.position().equals(position);
-          }
-        },
+        partition.number,
+        position,
+        true,
         (from, made, done) -> {
           engine.erase(partition.number);
-          made.forEach(engine::adopt);
+          engine.adopt(made);
           from.abandon();
           partition.become(attach(partition, position));
           partition.promised = 0;

@@ -1,15 +1,17 @@
 package dev.understudy.state.runs.difference;
 
+import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.state.ids.RequestIds;
 import dev.understudy.state.machine.Position;
-import dev.understudy.state.runs.ImportedRuns;
 import dev.understudy.state.runs.OrderedRows;
+import dev.understudy.state.runs.RunEngine;
 import dev.understudy.state.runs.RunImport;
 import dev.understudy.state.runs.RunState;
 import dev.understudy.state.runs.Shard;
+import dev.understudy.state.runs.SnapshotBlocks;
 import dev.understudy.state.runs.block.Item;
 import dev.understudy.state.runs.block.KeyBound;
 import dev.understudy.state.runs.block.KeyRange;
@@ -20,9 +22,11 @@ import dev.understudy.state.runs.file.Run;
 import dev.understudy.state.runs.file.RunBuilder;
 import dev.understudy.state.runs.file.RunList;
 import dev.understudy.state.runs.file.StoredRuns;
+import dev.understudy.state.runs.file.StoredStream;
 import dev.understudy.state.runs.file.Tier;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -30,16 +34,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a new tier for each of the receiver's shards, which need not be like the sender's. The copy
  * is those tiers on the runs that are here already, so it is listed and installed as any other.
  */
-final class DifferenceBlocks implements RunImport.Blocks {
+public final class DifferenceBlocks implements RunImport.Blocks {
   private final Map<Integer, Held> held = new HashMap<>();
-  private final IntPredicate belongs;
+  private final byte[] identity;
+  private final PartitionRanges partitions;
   private final boolean isStream;
   private final int idWindowMillis;
 
@@ -74,6 +79,11 @@ final class DifferenceBlocks implements RunImport.Blocks {
       this.shard = shard;
       this.isShared = isShared;
     }
+
+    /** A list of runs without bounds is the quickest to read. */
+    Tier tier() {
+      return pieces.size() == 1 ? Tier.of(pieces.get(0).run()) : new Tier(pieces);
+    }
   }
 
   /** Partitions that follow one another and have one target share a run. */
@@ -88,25 +98,48 @@ final class DifferenceBlocks implements RunImport.Blocks {
     }
   }
 
-  /** The states must have stored all that they have applied. */
-  DifferenceBlocks(
-      List<RunState> states, IntPredicate belongs, boolean isStream, int idWindowMillis) {
-    states.forEach(state -> held.put(state.partition, new Held(state, state.storedPosition())));
-    this.belongs = belongs;
+  /**
+   * For a stream, or some of its partitions. The states must have stored all that they have
+   * applied.
+   */
+  public DifferenceBlocks(RunEngine engine, StoredStream stream, List<RunState> under) {
+    this(engine, stream.identity(), stream.partitions(), true, under);
+  }
+
+  /** The same for a lone partition. */
+  public DifferenceBlocks(RunEngine engine, int partition, Position end, List<RunState> under) {
+    this(
+        engine,
+        SnapshotBlocks.identityOf(partition, end),
+        PartitionRanges.of(partition),
+        false,
+        under);
+  }
+
+  private DifferenceBlocks(
+      RunEngine engine,
+      byte[] identity,
+      PartitionRanges partitions,
+      boolean isStream,
+      List<RunState> under) {
+    under.forEach(state -> held.put(state.partition, new Held(state, state.storedPosition())));
+    this.identity = identity;
+    this.partitions = partitions;
     this.isStream = isStream;
-    this.idWindowMillis = idWindowMillis;
+    idWindowMillis = engine.host.settings().idWindowMillis();
   }
 
   @Override
-  public void read(byte[] block, ImportedRuns into) {
-    RunBuilder builder = into.builder;
+  public void read(byte[] block, RunBuilder builder) {
     for (Decoder in = new Decoder(block); in.remaining() > 0; ) {
-      RecordKind kind = RecordKind.read(in);
-      require(!hasEnded && (kind == RecordKind.HEAD) == (positions == null), OrderedRows.DISORDER);
+      DifferenceRecord kind = DifferenceRecord.read(in);
+      require(
+          !hasEnded && (kind == DifferenceRecord.HEAD) == (positions == null),
+          OrderedRows.DISORDER);
       switch (kind) {
         case HEAD -> {
-          builder.style = new RunBuilder.Style(false, false, null);
           readHead(in);
+          builder.style = new RunBuilder.Style(floors.size() == 0, false, null);
         }
         case PARTITION -> beginPartition(in.getVarInt(), builder);
         case IDS -> {
@@ -126,7 +159,8 @@ final class DifferenceBlocks implements RunImport.Blocks {
   }
 
   private void readHead(Decoder in) {
-    require(in.getVar() == RecordKind.VERSION, "it has an unknown format");
+    require(in.getVar() == DifferenceRecord.VERSION, "it has an unknown format");
+    require(Arrays.equals(in.getBytes(), identity), "it is of another state");
     oldestHour = in.getSigned();
     Positions ends = Positions.decode(in);
     floors = Positions.decode(in);
@@ -148,7 +182,7 @@ final class DifferenceBlocks implements RunImport.Blocks {
     Target ofWhole = all.stream().filter(target -> target.isShared).findFirst().orElse(null);
     for (int place = 0; place < ends.size(); place++) {
       int number = ends.partitionAt(place);
-      require(belongs.test(number), "it has another's partition");
+      require(partitions.contains(number), "it has another's partition");
       if (!targetOfPartition.containsKey(number)) {
         ofWhole = ofWhole == null ? added(new Target(null, isStream)) : ofWhole;
         targetOfPartition.put(number, ofWhole);
@@ -205,7 +239,7 @@ final class DifferenceBlocks implements RunImport.Blocks {
       run.throughIndex = isShared ? 0 : endOf(partition).index();
       KeyRange range =
           new KeyRange(SharedKeys.startOf(open.firstPartition), SharedKeys.startOf(partition + 1));
-      open.target.pieces.add(new Piece(run, isShared ? range : KeyRange.ALL));
+      open.target.pieces.add(new Piece(run, range));
       stretch = null;
     }
   }
@@ -231,15 +265,15 @@ final class DifferenceBlocks implements RunImport.Blocks {
     }
   }
 
-  private void readItem(RecordKind kind, Decoder in, RunBuilder builder) {
-    boolean isGap = kind == RecordKind.GAP;
+  private void readItem(DifferenceRecord kind, Decoder in, RunBuilder builder) {
+    boolean isGap = kind == DifferenceRecord.GAP;
     KeyBound low = readBound(in, isGap);
     KeyBound high = isGap ? readBound(in, true) : new KeyBound().set(low, true);
     require(
         group != null && itemsEnd.compareTo(low) <= 0 && low.compareTo(high) < 0,
         OrderedRows.DISORDER);
     itemsEnd = high;
-    if (kind == RecordKind.ROW) {
+    if (kind == DifferenceRecord.ROW) {
       int length = in.getCount();
       builder.addRow(low, in.array(), in.skip(length), length);
     } else if (isGap) {
@@ -259,7 +293,7 @@ final class DifferenceBlocks implements RunImport.Blocks {
   }
 
   @Override
-  public List<StoredRuns> complete(List<StoredRuns> none) throws IOException {
+  public List<StoredRuns> shards() throws IOException {
     if (!hasEnded) {
       throw new IOException("the difference ends early");
     }
@@ -276,7 +310,7 @@ final class DifferenceBlocks implements RunImport.Blocks {
           new StoredRuns(
               target.positions.build(),
               target.isShared,
-              under.forAnotherShard().under(new Tier(target.pieces))));
+              under.forAnotherShard().under(target.tier())));
     }
     return shards;
   }
@@ -290,12 +324,18 @@ final class DifferenceBlocks implements RunImport.Blocks {
 
   @Override
   public byte[] identity() {
-    return new byte[0];
+    return identity;
   }
 
   @Override
   public boolean expects(StoredRuns shard) {
-    return false;
+    Positions brought = shard.positions();
+    return isStream
+        && shard.isShared()
+        && !shard.isEmpty()
+        && IntStream.range(0, brought.size())
+            .map(brought::partitionAt)
+            .allMatch(partitions::contains);
   }
 
   private static void require(boolean holds, String otherwise) {

@@ -24,12 +24,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Hands a copy the newest state of every row that has changed above its shard's {@link Floor}. */
-final class DifferenceExport implements Snapshots.Export {
+public final class DifferenceExport implements Snapshots.Export {
   /** Bounds a block for which most is passed over. */
   private static final int STEPS_A_BLOCK = 20_000;
 
   private final RunEngine engine;
   private final Snapshots.Export whole;
+  private final Runnable release;
   private final BlockingReads reads;
   private final long baseIndex;
   private long estimatedBytes;
@@ -43,20 +44,27 @@ final class DifferenceExport implements Snapshots.Export {
 
   private record Outcome(byte @Nullable [] block, DiskStore.@Nullable Failure failure) {}
 
-  /** The partitions are in ascending order, and their export holds their files. */
+  /** Every row of an export. Its files are held until the release is run. */
+  public static Snapshots.Export fromNothing(
+      RunEngine engine, FrozenPartition.Holder whole, Runnable release) {
+    return new DifferenceExport(engine, whole, Map.of(), 0, release);
+  }
+
   DifferenceExport(
-      Snapshots.Export whole,
-      List<FrozenPartition> frozen,
+      RunEngine engine,
+      FrozenPartition.Holder whole,
       Map<Shard, Floor> floors,
-      long baseIndex) {
+      long baseIndex,
+      Runnable release) {
+    this.engine = engine;
     this.whole = whole;
     this.baseIndex = baseIndex;
-    engine = frozen.get(0).state().shard.engine;
+    this.release = release;
     reads = engine.host.env().disk().blockingReads();
     Positions.Builder positions = new Positions.Builder();
     Positions.Builder floorPositions = new Positions.Builder();
     long oldestHour = engine.hour();
-    for (FrozenPartition each : frozen) {
+    for (FrozenPartition each : whole.frozen()) {
       int partition = each.state().partition;
       positions.add(partition, each.position());
       List<Tier> tiers = each.stored().runs().tiers;
@@ -75,7 +83,11 @@ final class DifferenceExport implements Snapshots.Export {
         }
       }
     }
-    RecordKind.HEAD.begin(block).putVar(RecordKind.VERSION).putSigned(oldestHour);
+    DifferenceRecord.HEAD
+        .begin(block)
+        .putVar(DifferenceRecord.VERSION)
+        .putBytes(whole.identity())
+        .putSigned(oldestHour);
     positions.build().encode(block);
     floorPositions.build().encode(block);
   }
@@ -109,11 +121,11 @@ final class DifferenceExport implements Snapshots.Export {
     /** Adds at most one record, and returns false once there is none left. */
     boolean step() {
       if (walk == null) {
-        RecordKind.PARTITION.begin(block).putVar(frozen.state().partition);
+        DifferenceRecord.PARTITION.begin(block).putVar(frozen.state().partition);
         walk = frozen.walk(tiers, reads, null);
       } else if (sentIdBytes < frozen.ids().length) {
         int length = Math.min(Snapshots.BLOCK_BYTES, frozen.ids().length - sentIdBytes);
-        RecordKind.IDS.begin(block).putVar(length).putRaw(frozen.ids(), sentIdBytes, length);
+        DifferenceRecord.IDS.begin(block).putVar(length).putRaw(frozen.ids(), sentIdBytes, length);
         sentIdBytes += length;
       } else if (isInGroup && walk.items().next()) {
         putItem(walk.items());
@@ -121,7 +133,7 @@ final class DifferenceExport implements Snapshots.Export {
         byte[] key = SharedKeys.inside(frozen.prefix(), walk.group).key();
         isInGroup = changed == null || changed.mayHave(frozen.state().partition, key);
         if (isInGroup) {
-          RecordKind.GROUP.begin(block).putBytes(key);
+          DifferenceRecord.GROUP.begin(block).putBytes(key);
         }
       } else {
         return false;
@@ -133,13 +145,13 @@ final class DifferenceExport implements Snapshots.Export {
       Item item = items.item();
       if (item.kind == Item.ROW) {
         int length = item.end - item.bodyAt;
-        putKey(item.low, RecordKind.ROW.begin(block))
+        putKey(item.low, DifferenceRecord.ROW.begin(block))
             .putVar(length)
             .putRaw(item.bytes, item.bodyAt, length);
       } else if (changed != null && item.kind == Item.DELETED) {
-        putKey(item.low, RecordKind.DELETED.begin(block));
+        putKey(item.low, DifferenceRecord.DELETED.begin(block));
       } else if (changed != null) {
-        putKey(items.near, RecordKind.GAP.begin(block)).putBoolean(items.near.after);
+        putKey(items.near, DifferenceRecord.GAP.begin(block)).putBoolean(items.near.after);
         putKey(items.far, block).putBoolean(items.far.after);
       }
     }
@@ -185,7 +197,7 @@ final class DifferenceExport implements Snapshots.Export {
           left > 0 && !hasEnded && block.length() < Snapshots.BLOCK_BYTES;
           left--) {
         if (parts.isEmpty()) {
-          RecordKind.END.begin(block);
+          DifferenceRecord.END.begin(block);
           hasEnded = true;
         } else if (!parts.element().step()) {
           parts.remove();
@@ -202,7 +214,7 @@ final class DifferenceExport implements Snapshots.Export {
   private void onRead(Outcome outcome, Consumer<byte @Nullable []> then, Runnable failed) {
     isReading = false;
     if (isClosed) {
-      whole.close();
+      release.run();
     } else if (outcome.failure == null) {
       then.accept(Objects.requireNonNull(outcome.block));
     } else {
@@ -214,7 +226,7 @@ final class DifferenceExport implements Snapshots.Export {
   @Override
   public void close() {
     if (!isClosed && !isReading) {
-      whole.close();
+      release.run();
     }
     isClosed = true;
   }

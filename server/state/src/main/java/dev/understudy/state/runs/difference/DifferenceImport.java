@@ -7,14 +7,12 @@ import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.state.copy.Snapshots;
-import dev.understudy.state.runs.RunImport;
 import dev.understudy.state.runs.RunState;
 import dev.understudy.state.runs.ShardedState;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +24,6 @@ public final class DifferenceImport implements Snapshots.Import {
 
   private final Environment env;
   private final int number;
-  private final int idWindowMillis;
   private final Shelved shelved;
   private final ShardedState state;
   private final long baseIndex;
@@ -42,22 +39,18 @@ public final class DifferenceImport implements Snapshots.Import {
     /** The log that goes on from it. */
     PartitionLog ownLog();
 
-    /** Null for a lone partition. */
-    @Nullable IntPredicate partitionsOfStream();
-
-    Snapshots.Import startImport(RunImport.Blocks blocks);
+    /** Begins the import of a difference that lies on those partitions. */
+    Snapshots.Import startImport(List<RunState> under);
 
     /** It is better replaced whole. */
     void onUnfit();
   }
 
-  public DifferenceImport(
-      Environment env, int number, Shelved shelved, long baseIndex, int idWindowMillis) {
+  public DifferenceImport(Environment env, int number, Shelved shelved, long baseIndex) {
     this.env = env;
     this.number = number;
     this.shelved = shelved;
     this.baseIndex = baseIndex;
-    this.idWindowMillis = idWindowMillis;
     state = Objects.requireNonNull(shelved.state());
   }
 
@@ -97,14 +90,7 @@ public final class DifferenceImport implements Snapshots.Import {
     } else if (state.appliedIndex() < baseIndex) {
       replay(again, failed);
     } else if (state.partitionStates().stream().allMatch(DifferenceImport::isStored)) {
-      IntPredicate ofStream = shelved.partitionsOfStream();
-      rows =
-          shelved.startImport(
-              new DifferenceBlocks(
-                  state.partitionStates(),
-                  ofStream == null ? partition -> partition == number : ofStream,
-                  ofStream != null,
-                  idWindowMillis));
+      rows = shelved.startImport(state.partitionStates());
       again.run();
     } else {
       if (!isFlushing) {

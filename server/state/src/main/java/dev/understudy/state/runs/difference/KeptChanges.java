@@ -3,6 +3,7 @@ package dev.understudy.state.runs.difference;
 import dev.understudy.protocol.LogSummary;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.runs.RunEngine;
 import dev.understudy.state.runs.Shard;
 import dev.understudy.state.runs.ShardedState;
 import dev.understudy.state.runs.shipping.FrozenPartition;
@@ -22,6 +23,7 @@ public final class KeptChanges {
   /** From the base on. The log forgets them. */
   private final List<LogSummary.Run> terms = new ArrayList<>(2);
 
+  private final RunEngine engine;
   private final long baseIndex;
   private long lastIndex;
   private long lastTerm;
@@ -29,6 +31,7 @@ public final class KeptChanges {
   /** The state must hold nothing of any entry after the base. */
   public KeptChanges(ShardedState state, Position base) {
     state.shards().forEach(shard -> floors.put(shard, shard.addFloor()));
+    engine = state.engine();
     baseIndex = base.index();
     lastIndex = baseIndex;
     lastTerm = base.term();
@@ -61,13 +64,9 @@ public final class KeptChanges {
 
   /** Closing it closes the export of the whole state. */
   public Snapshots.@Nullable Export differenceOf(Snapshots.@Nullable Export whole) {
-    if (!(whole instanceof FrozenPartition.Holder holder) || holder.frozen().isEmpty()) {
-      if (whole != null) {
-        whole.close();
-      }
-      return null;
-    }
-    return new DifferenceExport(whole, holder.frozen(), floors, baseIndex);
+    return whole instanceof FrozenPartition.Holder holder
+        ? new DifferenceExport(engine, holder, floors, baseIndex, whole::close)
+        : null;
   }
 
   public void end() {

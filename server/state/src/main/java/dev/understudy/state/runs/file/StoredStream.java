@@ -27,6 +27,13 @@ public record StoredStream(
     return new StoredStream(number, partitions, position, position, List.of());
   }
 
+  /** What a copy of it says of itself. */
+  public byte[] identity() {
+    Encoder out = new Encoder(64);
+    encode(out);
+    return out.toBytes();
+  }
+
   public void encode(Encoder out) {
     out.putVar(number).putVar(partitions.runs().size());
     partitions.runs().forEach(range -> out.putVar(range.first()).putVar(range.count()));

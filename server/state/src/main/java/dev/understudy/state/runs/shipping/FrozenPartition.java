@@ -1,6 +1,7 @@
 package dev.understudy.state.runs.shipping;
 
 import dev.understudy.env.BlockingReads;
+import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.runs.GroupWalk;
 import dev.understudy.state.runs.RunState;
@@ -29,8 +30,11 @@ public record FrozenPartition(
     StoredRuns stored,
     byte[] ids) {
   /** An export that has them. */
-  public interface Holder {
+  public interface Holder extends Snapshots.Export {
     List<FrozenPartition> frozen();
+
+    /** What the receiver must expect. */
+    byte[] identity();
   }
 
   /** What precedes the keys of its groups in the runs. */

@@ -5,10 +5,11 @@ import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.Records;
 
 /** The first byte of each record of a difference. A block has whole records. */
-enum RecordKind {
+enum DifferenceRecord {
   /**
-   * The format's version, the hour of the oldest change, every partition's position, and those of
-   * the floors. A partition without a floor comes whole, and one that is still at it does not come.
+   * The format's version, what the copy is of, the hour of the oldest change, every partition's
+   * position, and those of the floors. A partition without a floor comes whole, and one that is
+   * still at it does not come.
    */
   HEAD,
   /** A partition begins, with its number. */
@@ -27,9 +28,9 @@ enum RecordKind {
 
   static final int VERSION = 1;
 
-  private static final RecordKind[] ALL = values();
+  private static final DifferenceRecord[] ALL = values();
 
-  static RecordKind read(Decoder in) {
+  static DifferenceRecord read(Decoder in) {
     return Records.choose(ALL, in.getByte());
   }
 
