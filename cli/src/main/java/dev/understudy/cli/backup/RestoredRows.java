@@ -1,5 +1,8 @@
 package dev.understudy.cli.backup;
 
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.Arrays;
+import java.util.Set;
 import dev.understudy.service.rows.OverdueCounts;
 import dev.understudy.service.schema.Schema;
 import dev.understudy.service.schema.Schemas;
@@ -28,6 +31,10 @@ final class RestoredRows {
   private final int partitions;
   private final @Nullable Instant time;
   private final int atOnce;
+
+  /** Nearly all partitions have the same one. */
+  private final Set<byte[]> fittingSchemas = new ConcurrentSkipListSet<>(Arrays::compare);
+
   private boolean needsTriedVersions = true;
   private boolean trustsCodecs;
   private boolean keepsTermEnds = true;
@@ -115,7 +122,10 @@ final class RestoredRows {
     if (schema.hasOutbox()) {
       source.requireArchivedThroughSaved(partition);
     }
-    requireService(cut.schema());
+    if (!fittingSchemas.contains(cut.schema())) {
+      requireService(cut.schema());
+      fittingSchemas.add(cut.schema());
+    }
     idsTaker.accept(ids.encodeIds());
     return cut;
   }
