@@ -1,8 +1,5 @@
 package dev.understudy.cli.backup;
 
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.Arrays;
-import java.util.Set;
 import dev.understudy.service.rows.OverdueCounts;
 import dev.understudy.service.schema.Schema;
 import dev.understudy.service.schema.Schemas;
@@ -18,7 +15,10 @@ import dev.understudy.state.rows.Changes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

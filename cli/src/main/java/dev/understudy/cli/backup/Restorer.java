@@ -1,6 +1,5 @@
 package dev.understudy.cli.backup;
 
-import java.nio.ByteBuffer;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.schema.UpgradeRules;
@@ -9,6 +8,7 @@ import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.RestoreStep.Standing;
 import dev.understudy.state.mail.OutboxTable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -107,7 +107,11 @@ public final class Restorer {
 
   Report restore(List<ArchiveCut> cuts) {
     partitions.inherit(
-        cuts.stream().map(cut -> ByteBuffer.wrap(cut.schema())).distinct().map(ByteBuffer::array).reduce(backup.schema(), UpgradeRules::inheriting));
+        cuts.stream()
+            .map(cut -> ByteBuffer.wrap(cut.schema()))
+            .distinct()
+            .map(ByteBuffer::array)
+            .reduce(backup.schema(), UpgradeRules::inheriting));
     // No partition serves until all are loaded, so that no caller builds on a restore that fails.
     List<Standing> closed = closeAll();
     List<Long> lastSteps = sweep.run("loading", atOnce, at -> load(at, cuts, closed.get(at)));
