@@ -1,29 +1,43 @@
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import dev.understudy.inbox.Inbox;
 import dev.understudy.inbox.Message;
 import dev.understudy.remote.Cluster;
 import dev.understudy.remote.Remote;
+import java.io.IOException;
+import java.nio.IntBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileChannel.MapMode;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Scanner;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 
 /**
  * The load of {@code checks/bench/cold}. A body follows from its user and its id, so every answer
- * is checked exactly, and nothing is kept for a cold user.
+ * is checked exactly, and only its newest id is kept for a cold user.
  *
  * <p>Arguments: the managers, the cold users, the cached users, the calls a second to the cached,
- * and the mean bytes of a body. Each line of input is {@code fill} or {@code SECONDS
- * COLD_IN_FLIGHT}, and is answered with a line of JSON.
+ * the mean bytes of a body, and a file for those ids. Each line of input is {@code fill}, {@code
+ * fill-cached} or {@code SECONDS COLD_IN_FLIGHT PERCENT_OF_APPENDS}, and is answered with a line of
+ * JSON.
  */
 public final class ColdInboxes {
   private static final int PAGE = 20;
+  private static final int UNKNOWN = -1;
   private static final int FILLED_AT_ONCE = 1024;
   private static final long SECOND = 1_000_000_000;
 
@@ -31,6 +45,12 @@ public final class ColdInboxes {
   private final int cachedRate;
   private final int meanBody;
   private final List<CachedInbox> cached;
+
+  /** How many messages each cold user has had since the filling. It outlasts the process. */
+  private final IntBuffer appended;
+
+  /** The cold users with an open call, which get no other. */
+  private final Set<Integer> busy = ConcurrentHashMap.newKeySet();
 
   // Two clients, or the cached calls would wait in the queues of the cold ones before any node.
   private final Remote<Inbox> coldClient;
@@ -43,7 +63,7 @@ public final class ColdInboxes {
     private long newest = PAGE;
 
     CachedInbox(int number) {
-      user = "cached" + number;
+      user = "cached" + ProcessHandle.current().pid() + "-" + number;
     }
 
     CompletableFuture<Boolean> call(boolean appends) {
@@ -83,30 +103,41 @@ public final class ColdInboxes {
       while (open.sum() > 0) {
         LockSupport.parkNanos(SECOND / 200);
       }
-      return "{\"right\": %s, \"failed\": %s, \"wrong\": %s, \"p99_us\": %s}"
-          .formatted(micros.getTotalCount(), failed, wrong, micros.getValueAtPercentile(99));
+      return "{\"right\": %s, \"failed\": %s, \"wrong\": %s, \"p50_us\": %s, \"p99_us\": %s}"
+          .formatted(
+              micros.getTotalCount(),
+              failed,
+              wrong,
+              micros.getValueAtPercentile(50),
+              micros.getValueAtPercentile(99));
     }
   }
 
-  private ColdInboxes(String[] arguments) {
+  private ColdInboxes(String[] arguments) throws IOException {
     coldClient = Cluster.connect(arguments[0]).service(Inbox.class);
     cachedClient = Cluster.connect(arguments[0]).service(Inbox.class);
     coldUsers = Integer.parseInt(arguments[1]);
     cached = IntStream.range(0, Integer.parseInt(arguments[2])).mapToObj(CachedInbox::new).toList();
     cachedRate = Integer.parseInt(arguments[3]);
     meanBody = Integer.parseInt(arguments[4]);
+    try (FileChannel file = FileChannel.open(Path.of(arguments[5]), CREATE, READ, WRITE)) {
+      appended = file.map(MapMode.READ_WRITE, 0, (long) Integer.BYTES * coldUsers).asIntBuffer();
+    }
   }
 
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws IOException {
     ColdInboxes load = new ColdInboxes(arguments);
     for (Scanner input = new Scanner(System.in); input.hasNextLine(); ) {
       String[] words = input.nextLine().split(" ");
       Calls cold = new Calls();
       Calls cached = new Calls();
       if (words[0].equals("fill")) {
-        load.fill(cold);
+        load.fill(IntStream.range(0, load.coldUsers).mapToObj(number -> "cold" + number), cold);
+      } else if (words[0].equals("fill-cached")) {
+        load.fill(load.cached.stream().map(inbox -> inbox.user), cached);
       } else {
-        load.run(Integer.parseInt(words[0]), Integer.parseInt(words[1]), cold, cached);
+        int[] numbers = Stream.of(words).mapToInt(Integer::parseInt).toArray();
+        load.run(numbers[0], numbers[1], numbers[2], cold, cached);
       }
       System.out.printf(
           "{\"cold\": %s, \"cached\": %s}%n", cold.awaitFigures(), cached.awaitFigures());
@@ -114,13 +145,13 @@ public final class ColdInboxes {
     System.exit(0);
   }
 
-  private void fill(Calls calls) {
+  private void fill(Stream<String> users, Calls calls) {
     Semaphore room = new Semaphore(FILLED_AT_ONCE);
-    for (int number = 0; number < coldUsers + cached.size(); number++) {
-      String user = number < coldUsers ? "cold" + number : cached.get(number - coldUsers).user;
-      room.acquireUninterruptibly();
-      calls.follow(fillFrom(user, 1), System.nanoTime(), room::release);
-    }
+    users.forEach(
+        user -> {
+          room.acquireUninterruptibly();
+          calls.follow(fillFrom(user, 1), System.nanoTime(), room::release);
+        });
   }
 
   private CompletableFuture<Boolean> fillFrom(String user, long id) {
@@ -133,10 +164,10 @@ public final class ColdInboxes {
   }
 
   /** A cached call's wait counts from when it was due. Half of them are appends. */
-  private void run(int seconds, int coldInFlight, Calls coldCalls, Calls cachedCalls) {
+  private void run(int seconds, int coldInFlight, int appends, Calls coldCalls, Calls cachedCalls) {
     long start = System.nanoTime();
     for (int i = 0; i < coldInFlight; i++) {
-      listColdUntil(start + seconds * SECOND, coldCalls);
+      callColdUntil(start + seconds * SECOND, appends, coldCalls);
     }
     for (long sent = 0; sent < (long) seconds * cachedRate; sent++) {
       long due = start + sent * SECOND / cachedRate;
@@ -146,11 +177,43 @@ public final class ColdInboxes {
     }
   }
 
-  private void listColdUntil(long end, Calls calls) {
+  /** A user whose append has failed may or may not have it, and gets no further call. */
+  private void callColdUntil(long end, int percentOfAppends, Calls calls) {
     long now = System.nanoTime();
-    if (now < end) {
-      String user = "cold" + ThreadLocalRandom.current().nextInt(coldUsers);
-      calls.follow(list(coldClient, user, PAGE), now, () -> listColdUntil(end, calls));
+    if (now >= end) {
+      return;
+    }
+    int number = takeColdUser();
+    String user = "cold" + number;
+    int before = appended.get(number);
+    CompletableFuture<Boolean> isRight;
+    if (ThreadLocalRandom.current().nextInt(100) < percentOfAppends) {
+      appended.put(number, UNKNOWN);
+      isRight =
+          append(coldClient, user, PAGE + before + 1)
+              .thenApply(
+                  right -> {
+                    appended.put(number, before + 1);
+                    return right;
+                  });
+    } else {
+      isRight = list(coldClient, user, PAGE + before);
+    }
+    calls.follow(
+        isRight,
+        now,
+        () -> {
+          busy.remove(number);
+          callColdUntil(end, percentOfAppends, calls);
+        });
+  }
+
+  private int takeColdUser() {
+    while (true) {
+      int number = ThreadLocalRandom.current().nextInt(coldUsers);
+      if (busy.add(number) && appended.get(number) != UNKNOWN) {
+        return number;
+      }
     }
   }
 
