@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ParkedCalls {
   /** What holding a call costs beyond its command. */
-  private static final int CALL_BYTES = 256;
+  private static final long CALL_BYTES = 256;
 
   private final StoreCalls calls;
   private final CallHost shared;

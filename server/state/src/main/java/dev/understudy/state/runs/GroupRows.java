@@ -14,7 +14,6 @@ import dev.understudy.state.runs.block.SharedKeys;
 import dev.understudy.state.runs.difference.ChangedGroups;
 import dev.understudy.state.runs.memtable.FrozenMemtable;
 import dev.understudy.state.runs.memtable.Memtable;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** One group's rows through all layers of its partition. */
@@ -207,12 +206,9 @@ final class GroupRows implements Rows, RowCache.Group {
     KeyBound low = KeyBound.before(from);
     KeyBound high = KeyBound.after(to);
     if (low.compareTo(high) < 0) {
-      AtomicLong covered = putGap(low, high).coveredBytes;
+      Memtable table = putGap(low, high);
       if (!layers.runs.isEmpty()) {
-        layers.worker.readLater(
-            new ColdRead(
-                layers,
-                StoredGroup.bytesBetween(this, low.copy(), high.copy(), covered::addAndGet)));
+        layers.worker.measureLater(new DeletedRange(this, low.copy(), high.copy(), table));
       }
       if (owner() != 0) {
         cache().forget(this);

@@ -236,7 +236,7 @@ public final class Layers implements StoreCalls.Backing, Groups {
   boolean hasDeleted() {
     return active != null
         && !runs.isEmpty()
-        && runs.lowest().hiddenBytes(active.deletions, active.coveredBytes.get()) > active.bytes();
+        && runs.lowest().hiddenBytes(active.deletions, active.coveredBytes) > active.bytes();
   }
 
   /** Null if nothing has changed. */

@@ -63,7 +63,7 @@ public final class RunWorker implements WorkQueue.Batches {
   private final ChangedLayers changed = new ChangedLayers();
   private List<FrozenMemtable> newlyFrozen = new ArrayList<>();
   private final Prefetch prefetch = new Prefetch(new MemtablePrefetch(this));
-  private List<ColdRead> laterReads = new ArrayList<>(0);
+  private List<DeletedRange> unmeasured = new ArrayList<>(0);
 
   /** For one change at a time. Each batch has new ones, since storing into old objects is dear. */
   KeyBound changedRow = new KeyBound();
@@ -166,9 +166,9 @@ public final class RunWorker implements WorkQueue.Batches {
     prefetch.before(tasks, next);
   }
 
-  /** Has a read made that nobody waits for, unless the disk is far behind. */
-  void readLater(ColdRead read) {
-    laterReads.add(read);
+  /** Has it measured after this batch, unless the disk is far behind. */
+  void measureLater(DeletedRange range) {
+    unmeasured.add(range);
   }
 
   @Override
@@ -184,19 +184,19 @@ public final class RunWorker implements WorkQueue.Batches {
     long waitingBytes = frozenBytes + Math.max(0, activeBytes - mostBytes);
     boolean full = waitingBytes > Math.max(LEAST_SPARE_BYTES, roomBytes / 2);
     boolean hasChanges = !changed.isEmpty();
-    List<ColdRead> reads = laterReads.isEmpty() ? List.of() : laterReads;
-    if (!reads.isEmpty()) {
-      laterReads = new ArrayList<>(0);
+    List<DeletedRange> ranges = unmeasured.isEmpty() ? List.of() : unmeasured;
+    if (!ranges.isEmpty()) {
+      unmeasured = new ArrayList<>(0);
     }
     return () -> {
-      startLaterReads(reads);
+      measure(ranges);
       onBatch(frozen, full, hasChanges);
     };
   }
 
-  private void startLaterReads(List<ColdRead> reads) {
-    for (int i = 0; i < reads.size() && fetchingSince.size() < MOST_FETCHES; i++) {
-      reads.get(i).fetch(() -> {});
+  private void measure(List<DeletedRange> ranges) {
+    for (int i = 0; i < ranges.size() && fetchingSince.size() < MOST_FETCHES; i++) {
+      ranges.get(i).measure();
     }
   }
 

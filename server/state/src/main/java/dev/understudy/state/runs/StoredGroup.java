@@ -5,7 +5,6 @@ import dev.understudy.state.runs.block.KeyBound;
 import dev.understudy.state.runs.block.LayerCursor;
 import dev.understudy.state.runs.file.Run;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 
 /** What a {@link ColdRead} reads of one group. No cut that it is given may change afterwards. */
 final class StoredGroup {
@@ -23,13 +22,7 @@ final class StoredGroup {
     return planOf(group, roots -> skim(roots, start, limit, descending, rows));
   }
 
-  /** Tells about how many bytes lie between two cuts. It reads only the blocks at the two ends. */
-  static ColdRead.Plan bytesBetween(
-      GroupRows group, KeyBound low, KeyBound high, LongConsumer then) {
-    return planOf(group, roots -> then.accept(bytesBetween(roots, low, high)));
-  }
-
-  private static ColdRead.Plan planOf(GroupRows group, Consumer<GroupRoots> work) {
+  static ColdRead.Plan planOf(GroupRows group, Consumer<GroupRoots> work) {
     return stored -> {
       KeyBound key = group.storedKey();
       Run[] runs = stored.runs().covering(key);
@@ -46,21 +39,5 @@ final class StoredGroup {
     for (int left = rows; left > 0 && items.next(); ) {
       left -= items.item().kind == Item.ROW ? 1 : 0;
     }
-  }
-
-  private static long bytesBetween(GroupRoots roots, KeyBound low, KeyBound high) {
-    long bytes = 0;
-    for (int i = 0; i < roots.runs.length; i++) {
-      LayerCursor at = roots.cursorIn(i, false, low);
-      while (at != null && at.valid && at.low.compareTo(high) < 0) {
-        if (at.kind == Item.CHILD && (at.low.compareTo(low) < 0 || at.high.compareTo(high) > 0)) {
-          at.open(low);
-        } else {
-          bytes += at.kind == Item.CHILD ? at.childTotal : at.end - at.start;
-          at.advance();
-        }
-      }
-    }
-    return bytes;
   }
 }

@@ -60,7 +60,7 @@ public final class Flush extends Rewrite {
     long coveredBytes = 0;
     for (FrozenMemtable each : style.isLowest() ? List.<FrozenMemtable>of() : frozen) {
       deletions += each.table().deletions;
-      coveredBytes += each.table().coveredBytes.get();
+      coveredBytes += each.table().coveredBytes;
     }
     byte[] ids = isShared ? new byte[0] : frozen.get(0).ids();
     made = builder.endRun(ids, deletions, coveredBytes, nowHour);

@@ -4,7 +4,6 @@ import dev.understudy.state.runs.block.Item;
 import dev.understudy.state.runs.block.KeyBound;
 import dev.understudy.state.runs.block.LayerCursor;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +23,8 @@ public final class Memtable {
   /** About how many rows of older layers it deletes one by one. */
   public long deletions;
 
-  /** About how many bytes of older runs its gaps cover, as far as read threads have found. */
-  public final AtomicLong coveredBytes = new AtomicLong();
+  /** About how many bytes of older runs its gaps cover, so far. Only the loop adds to it. */
+  public volatile long coveredBytes;
 
   public boolean isExported;
 
