@@ -36,7 +36,7 @@ Each of the state's shards gets a *floor*: the number of its last flush, and its
 6. **It builds one new tier for each of its own shards,** which need not be like the sender's. The copy is that tier on the runs that it has. From there on it is any other copy: one list installs it, and it counts only once the committed log has its last entry.
 7. **The new tier has the hour of the sender's oldest change,** so the deadline does not begin anew.
 
-The first flush above a floor also has whatever was in the memtables before, which may be 256 MB for each worker. A filter of 256 KB for each worker names the groups that have changed since the base, and the others are left out.
+The first flush above a floor also has whatever was in the memtables before, which may be 256 MB for each worker. A filter with a 256th of that size names the groups that have changed since the base, and the others are left out.
 What remains beyond the changed bytes is the request ids of the changed partitions, and those rows of a changed group that were unflushed when the absence began.
 
 Floors and filters are only in memory. A source that has restarted answers that it has no difference, and the receiver asks the next before it takes a full copy.

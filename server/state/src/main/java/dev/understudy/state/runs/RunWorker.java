@@ -227,7 +227,7 @@ public final class RunWorker implements WorkQueue.Batches {
 
   /** The filter has every group that is changed by work given from now on. */
   ChangedGroups noteChangedGroups() {
-    ChangedGroups open = floors++ == 0 ? new ChangedGroups(tableSeed) : changedGroups;
+    ChangedGroups open = floors++ == 0 ? new ChangedGroups(tableSeed, roomBytes) : changedGroups;
     changedGroups = open;
     return Objects.requireNonNull(open);
   }

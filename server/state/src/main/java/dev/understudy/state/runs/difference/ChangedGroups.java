@@ -1,41 +1,37 @@
 package dev.understudy.state.runs.difference;
 
 import dev.understudy.state.runs.memtable.Memtable;
-import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * A filter of the groups that a worker has changed since some moment. The first flush above a
- * {@link Floor} has older changes too, and this keeps most of them out of a difference. It fills up
- * only once so much has changed that they hardly count. Any thread may use it.
+ * {@link Floor} has older changes too, and this keeps most of them out of a difference. Any thread
+ * may use it: no two groups share a flag's byte unless they share the flag.
  */
 public final class ChangedGroups {
-  private static final int WORDS = 1 << 15;
+  /** On average, each changed group then lets up to so many bytes of unchanged ones through. */
+  private static final int MEMTABLE_BYTES_PER_FLAG = 256;
 
-  private final AtomicLongArray words = new AtomicLongArray(WORDS);
+  private static final int LEAST_FLAGS = 4096;
+
+  private final boolean[] flags;
   private final long seed;
 
-  /** The seed is that of the worker's memtables. */
-  public ChangedGroups(long seed) {
+  /** Takes the seed and the room of the worker's memtables. */
+  public ChangedGroups(long seed, long roomBytes) {
     this.seed = seed;
+    flags = new boolean[(int) Math.max(LEAST_FLAGS, roomBytes / MEMTABLE_BYTES_PER_FLAG)];
   }
 
   /** Takes the group's {@link Memtable#hashOf hash}. */
   public void add(int partition, int hash) {
-    int bit = bitOf(partition, hash);
-    if (!has(bit)) {
-      words.accumulateAndGet(bit / Long.SIZE, 1L << bit, (old, added) -> old | added);
-    }
+    flags[placeOf(partition, hash)] = true;
   }
 
   boolean mayHave(int partition, byte[] groupKey) {
-    return has(bitOf(partition, Memtable.hashOf(groupKey, seed)));
+    return flags[placeOf(partition, Memtable.hashOf(groupKey, seed))];
   }
 
-  private boolean has(int bit) {
-    return (words.get(bit / Long.SIZE) & 1L << bit) != 0;
-  }
-
-  private static int bitOf(int partition, int hash) {
-    return (hash + partition) & (WORDS * Long.SIZE - 1);
+  private int placeOf(int partition, int hash) {
+    return Integer.remainderUnsigned(hash + partition, flags.length);
   }
 }
