@@ -122,6 +122,11 @@ public final class BoundService implements Service {
   }
 
   @Override
+  public boolean isSeveral() {
+    return classes.size() > 1;
+  }
+
+  @Override
   public boolean hasKeyState() {
     return hasKeyState;
   }

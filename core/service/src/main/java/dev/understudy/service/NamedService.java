@@ -39,6 +39,11 @@ public record NamedService(Service service, long version) implements Service {
   }
 
   @Override
+  public boolean isSeveral() {
+    return service.isSeveral();
+  }
+
+  @Override
   public boolean hasKeyState() {
     return service.hasKeyState();
   }
@@ -50,7 +55,12 @@ public record NamedService(Service service, long version) implements Service {
 
   @Override
   public byte[] schema() {
-    return Schema.decode(service.schema()).withVersions(List.of(version)).encode();
+    return description().encode();
+  }
+
+  @Override
+  public Schema description() {
+    return service.description().withVersions(List.of(version));
   }
 
   @Override

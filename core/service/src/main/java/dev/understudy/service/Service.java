@@ -19,6 +19,11 @@ public interface Service {
     return false;
   }
 
+  /** Whether services have been added beside the first. */
+  default boolean isSeveral() {
+    return false;
+  }
+
   /** Makes a new instance of the first service, or of the one that a {@code ServiceStore} names. */
   StateMachine open(Store store);
 

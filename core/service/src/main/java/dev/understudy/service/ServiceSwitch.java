@@ -16,19 +16,11 @@ public final class ServiceSwitch implements StateMachine {
   private final Map<String, StateMachine> byService = new HashMap<>(0);
   private final @Nullable StateMachine[] byMethod;
 
-  private ServiceSwitch(Schema schema, Function<String, StateMachine> opener) {
+  /** The opener makes the machine of a service, at its first call. */
+  public ServiceSwitch(Schema schema, Function<String, StateMachine> opener) {
     this.schema = schema;
     this.opener = opener;
     byMethod = new StateMachine[schema.methods().size()];
-  }
-
-  /**
-   * A single service's machine has no switch in front of it.
-   *
-   * @param opener makes the machine of a service, at its first call
-   */
-  public static StateMachine open(Schema schema, Function<String, StateMachine> opener) {
-    return schema.addedServices().isEmpty() ? opener.apply("") : new ServiceSwitch(schema, opener);
   }
 
   @Override

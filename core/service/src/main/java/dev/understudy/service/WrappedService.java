@@ -23,6 +23,11 @@ public record WrappedService(Service service, Function<Store, StateMachine> open
   }
 
   @Override
+  public boolean isSeveral() {
+    return service.isSeveral();
+  }
+
+  @Override
   public boolean hasKeyState() {
     return service.hasKeyState();
   }

@@ -109,7 +109,7 @@ final class SimulationRun implements Injector.Listener {
     if (erases()) {
       processObserver.checkers.expectErasures();
     }
-    if (!latest.description().addedServices().isEmpty()) {
+    if (latest.isSeveral()) {
       processObserver.checkers.expectServices(latest.description());
     }
     if (recovers()) {

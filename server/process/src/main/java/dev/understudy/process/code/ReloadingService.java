@@ -82,6 +82,11 @@ public final class ReloadingService implements Service {
   }
 
   @Override
+  public boolean isSeveral() {
+    return current.code.isSeveral();
+  }
+
+  @Override
   public boolean hasKeyState() {
     return current.code.hasKeyState();
   }

@@ -156,9 +156,7 @@ final class Instance {
 
   /** Under which one service's erasure of the key is noted. That of all is under the key itself. */
   private byte[] erasedNameIn(String name) {
-    return schema().addedServices().isEmpty()
-        ? store.key()
-        : ScopedName.prefixed(name, store.key());
+    return service.isSeveral() ? ScopedName.prefixed(name, store.key()) : store.key();
   }
 
   /** No caller hears of a system command's exception, so its call is dropped and can be retried. */
@@ -236,7 +234,7 @@ final class Instance {
     if (service instanceof Versions versions) {
       return new HeapMachine(versions, store, CallRows::new);
     }
-    return ServiceSwitch.open(schema(), this::open);
+    return service.isSeveral() ? new ServiceSwitch(schema(), this::open) : open("");
   }
 
   private StateMachine open(String name) {
@@ -244,7 +242,7 @@ final class Instance {
       throw new VersionGap(
           "is of " + name + ", which waits until every node hosts it, and for feature level 3");
     }
-    return service.hasKeyState() && schema().keyState(name) != null
+    return service.hasKeyState() && (!service.isSeveral() || schema().keyState(name) != null)
         ? new KeyMachine(
             service, name, store, CallRows::new, this::partitionsInUse, shared.checkedStates)
         : service.open(ServiceStore.of(store, name));

@@ -27,7 +27,7 @@ final class ModelInstance {
       BoundService service, KeyedStore store, Runnable onContextUsed, Reruns reruns, byte[] saved) {
     Schema schema = service.description();
     // A version that adds services must find the first one's state where it keeps the others'.
-    boolean isAlone = reruns.latest().description().addedServices().isEmpty();
+    boolean isAlone = !reruns.latest().isSeveral();
     Function<String, StateMachine> opener =
         name -> {
           Supplier<StateMachine> own =
@@ -36,7 +36,11 @@ final class ModelInstance {
               ? own.get()
               : new ModelKeyState(service, name, store, own);
         };
-    instances = () -> new HostedMachine(ServiceSwitch.open(schema, opener), reruns.watcher());
+    instances =
+        () ->
+            new HostedMachine(
+                service.isSeveral() ? new ServiceSwitch(schema, opener) : opener.apply(""),
+                reruns.watcher());
     this.service = service;
     this.saved = saved;
   }
