@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A machine that cannot carry its share gets only what it has shown that it can. */
 class SlowMachineTest {
   @Test
-  void itIsSoonRelievedAndRegainsItsPrimariesOnceItIsQuick() {
+  void itIsSoonRelievedAndRegainsItsPrimariesOnlyUnderLoad() {
     try (BusyFleet fleet = new BusyFleet(1, 6)) {
       fleet.story.node(0).scaleProcessorTime(300);
       assertWaitsUnder(1000, fleet, 5);
@@ -25,6 +25,7 @@ class SlowMachineTest {
 
       fleet.loaded = false;
       fleet.story.run(ofSeconds(30));
+      assertEquals(0, fleet.led(0));
       assertEquals(0, fleet.shortOfAMember());
 
       fleet.loaded = true;
@@ -34,7 +35,7 @@ class SlowMachineTest {
   }
 
   @Test
-  void whatItRegainsInALullCostsNoMoreThanItsFirstSlowness() {
+  void loadThatReturnsAfterALullMeetsNoSlowPrimary() {
     try (BusyFleet fleet = new BusyFleet(1, 6)) {
       fleet.story.node(0).scaleProcessorTime(300);
       fleet.story.run(ofSeconds(5));

@@ -220,7 +220,14 @@ public final class OverloadedMachines {
    * takes itself for the only one.
    */
   private boolean areMostPeersBehindToo(NodeView view) {
-    return medianOfPeers(view, peer -> keepsUp(peer) ? 1 : 0).orElse(1) == 0;
+    return medianOfPeers(view, peer -> keepsUp(peer) && !areBothSwamped(view, peer) ? 1 : 0)
+            .orElse(1)
+        == 0;
+  }
+
+  /** Such a peer could take none of its work, and whose queue is longer is chance. */
+  private static boolean areBothSwamped(NodeView view, NodeView peer) {
+    return Math.min(view.strain().busyPercent(), peer.strain().busyPercent()) == 100;
   }
 
   private boolean keepsUp(NodeView view) {

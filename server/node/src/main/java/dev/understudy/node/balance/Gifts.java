@@ -36,15 +36,13 @@ final class Gifts {
   /** Less lateness is no reason to keep a partition. */
   private static final long SLIGHTLY_LATE_MICROS = 20_000;
 
-  private static final long LONG_QUEUE_MICROS = 300_000;
-
   /** By then peers that were swamped at the same moment are never idle. */
   private static final long STUCK_NANOS = 1_500_000_000L;
 
   private final ReplicaHost host;
   private final Map<Integer, Receiver> peers;
   private final Map<Integer, Long> askedNanos = new HashMap<>();
-  private MoveRule.Giver giver = new MoveRule.Giver(new Load(0, 0, 0, 0), 0, false, false, false);
+  private MoveRule.Giver giver = new MoveRule.Giver(new Load(0, 0, 0, 0), 0, 0, false, false);
   private long longSinceNanos;
 
   Gifts(ReplicaHost host, Map<Integer, Receiver> peers) {
@@ -53,19 +51,23 @@ final class Gifts {
     longSinceNanos = host.parts.env().nanos();
   }
 
-  void onTick(Load own, boolean losesTime, long now) {
+  void onTick(Load own, long standingMicros, boolean isShedding, long now) {
     long sum = 0;
     for (Receiver peer : peers.values()) {
       sum += peer.told().workMicros();
     }
-    longSinceNanos = own.queueMicros() < LONG_QUEUE_MICROS ? now : longSinceNanos;
+    longSinceNanos = own.queueMicros() < MoveRule.LONG_QUEUE_MICROS ? now : longSinceNanos;
     giver =
         new MoveRule.Giver(
             own,
+            standingMicros,
             sum / Math.max(1, peers.size()),
             now - longSinceNanos >= STUCK_NANOS,
-            losesTime,
-            host.work.hasLaterCalls());
+            isShedding);
+  }
+
+  long usualWorkMicros() {
+    return giver.usualWorkMicros();
   }
 
   /** What a share of 1 stands for. */
@@ -106,7 +108,7 @@ final class Gifts {
       }
     }
     chosen.forEach(
-        (to, partitions) -> ask(to, partitions, Math.max(1, giver.load().queueMicros() / 1000)));
+        (to, partitions) -> ask(to, partitions, Math.max(1, giver.standingMicros() / 1000)));
     return givenMicros;
   }
 

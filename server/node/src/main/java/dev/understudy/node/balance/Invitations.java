@@ -29,7 +29,15 @@ final class Invitations {
   /** It then goes on until none leads this part more. */
   private static final int EVEN_DIVISOR = 32;
 
+  /** A node that has shed shows nothing while the fleet has only this part of that load. */
+  private static final int LULL_DIVISOR = 4;
+
+  /** That load may never come again. */
+  private static final long DOUBT_NANOS = 300 * SECOND_NANOS;
+
   private boolean isAsking;
+  private long shedAtWorkMicros;
+  private long doubtEndNanos;
   private long dueNanos;
   private long trialEndNanos;
   private long restNanos = FIRST_REST_NANOS;
@@ -37,7 +45,10 @@ final class Invitations {
   private int ledBefore;
   private int fewPrimaries;
 
-  void onShed(long now) {
+  /** Takes what its peers lead, on average. */
+  void onShed(long usualWorkMicros, long now) {
+    shedAtWorkMicros = usualWorkMicros;
+    doubtEndNanos = now + DOUBT_NANOS;
     if (now < trialEndNanos) {
       restNanos = Math.min(LONGEST_REST_NANOS, 2 * restNanos);
       trialEndNanos = 0;
@@ -46,11 +57,14 @@ final class Invitations {
   }
 
   /** Comes at each tick at which calls here have lately waited no longer than elsewhere. */
-  void onCalm(int primaries, Collection<Receiver> peers, long now) {
+  void onCalm(int primaries, Collection<Receiver> peers, long usualWorkMicros, long now) {
     if (primaries > ledBefore && primaries <= fewPrimaries) {
       dueNanos = Math.max(dueNanos, now + FIRST_STEPS_NANOS);
     }
     ledBefore = primaries;
+    if (now < doubtEndNanos && usualWorkMicros < shedAtWorkMicros / LULL_DIVISOR) {
+      dueNanos = Math.max(dueNanos, now + FIRST_REST_NANOS);
+    }
     if (now < dueNanos) {
       return;
     }

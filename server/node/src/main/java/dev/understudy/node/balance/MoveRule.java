@@ -8,24 +8,21 @@ import dev.understudy.node.link.PeerMessage.Load;
  * numbers.
  */
 record MoveRule(Giver giver, Load to) {
-  /** A turn of an idle loop. Turns grow with the load, as each takes what came during the last. */
-  private static final double TURN_MILLIS = 5;
-
   /** Batches make a busy thread's share misleading, so beyond this only its queue counts. */
   private static final double MOST_TRUSTED_LOAD = 0.8;
 
-  /** Equal nodes differ by up to the 8 ms for which some gather work and others do not. */
-  private static final double MARGIN_MILLIS = 10;
+  /** Healthy nodes keep calls waiting on purpose, to gather work or to run timers in between. */
+  private static final double MARGIN_MILLIS = 20;
 
   private static final double MARGIN_SHARE = 0.25;
 
-  private static final double LATER_CALLS_MARGIN_MILLIS = 50;
-  private static final double PEAK_MARGIN_MILLIS = 150;
+  private static final double IDLE_SPREAD_MILLIS = 0.5;
 
-  /** Chance leaves a node at its peak no less load than this, nor less of another's work. */
-  private static final double STARVED_LOAD = 0.3;
+  /** Enough for a node that is still nearly full to go on shedding, and slowly. */
+  private static final double MOST_FEARED_MILLIS = 35;
 
-  private static final double STARVED_WORK = 0.4;
+  /** Chance leaves a node no less of an equal one's work than this. */
+  private static final double LEAST_WORK_BY_CHANCE = 0.6;
 
   /** Up to this load, nodes are evened out by their counts alone. */
   private static final double EASY_LOAD = 0.5;
@@ -39,23 +36,24 @@ record MoveRule(Giver giver, Load to) {
   /** A node with a longer queue has no room, however much longer another's is. */
   private static final long SHORT_QUEUE_MICROS = 40_000;
 
+  /** A node is stuck if it keeps one as long. */
+  static final long LONG_QUEUE_MICROS = 300_000;
+
   /** A stuck giver tries a peer whose queue is this small a part of its own. */
   private static final int SHORTER_DIVISOR = 4;
-
-  /** The same if that peer is never idle. It may only be waiting for a core. */
-  private static final int FAR_SHORTER_DIVISOR = 10;
 
   private static final double SMALL_COST = 0.1;
 
   /**
    * The node that the work leaves.
    *
+   * @param standingMicros the least that its calls have lately waited
    * @param usualWorkMicros what its peers lead, on average
    * @param isStuck whether its queue has stayed very long
-   * @param losesTime whether its loop is held up, or its peers do without it
+   * @param isShedding whether it has begun. It then goes on until it has room for a burst.
    */
   record Giver(
-      Load load, long usualWorkMicros, boolean isStuck, boolean losesTime, boolean hasLaterCalls) {
+      Load load, long standingMicros, long usualWorkMicros, boolean isStuck, boolean isShedding) {
     /** A node that leads little is busy as a backup, and that stays with it. */
     long fullWorkMicros() {
       return Math.max(1, Math.max(load.workMicros(), usualWorkMicros));
@@ -64,15 +62,17 @@ record MoveRule(Giver giver, Load to) {
 
   /** What each call of that work gains. It is negative for a move that is not worth its pause. */
   double gainMillis(long workMicros) {
-    double here = waitMillis(giver.load, 0);
+    double here = millis(giver.standingMicros);
+    if (giver.isShedding) {
+      here += Math.min(MOST_FEARED_MILLIS, spreadMillis(load(giver.load)));
+    }
     // A hot partition takes its queue along, so it moves only away from other work.
-    double there =
-        waitMillis(to, cost(workMicros)) + share(workMicros) * millis(giver.load.queueMicros());
-    double margin = MARGIN_MILLIS + MARGIN_SHARE * Math.min(here, there);
-    double beyondChance = here - waitMillis(to, 0) - leastMarginMillis();
-    return hasRoom(workMicros) || isWorthATry(workMicros)
-        ? Math.min(here - there - margin, beyondChance)
-        : -margin;
+    double there = millis(to.queueMicros()) + share(workMicros) * here;
+    double gain = here - there - MARGIN_MILLIS - MARGIN_SHARE * Math.min(here, there);
+    if (isWorthATry(workMicros)) {
+      return gain;
+    }
+    return hasRoom(workMicros) ? gain - chanceMillis() : -MARGIN_MILLIS;
   }
 
   /**
@@ -81,12 +81,15 @@ record MoveRule(Giver giver, Load to) {
    */
   boolean mayEven(long workMicros) {
     double after = load(to) + cost(workMicros);
-    return new MoveRule(new Giver(to, giver.usualWorkMicros, false, true, false), giver.load)
+    return new MoveRule(
+                    new Giver(to, to.queueMicros(), giver.usualWorkMicros, false, false),
+                    giver.load)
                 .gainMillis(0)
             < 0
         && to.queueMicros() < SHORT_QUEUE_MICROS
         && (after <= EASY_LOAD
             || (workAfter(workMicros) <= 1
+                && after <= load(giver.load) + SMALL_COST
                 && after <= Math.max(MOST_TRUSTED_LOAD, load(giver.load))));
   }
 
@@ -98,25 +101,29 @@ record MoveRule(Giver giver, Load to) {
   }
 
   /**
-   * A busy node's queue may mean nothing. Timers and messages keep it at some length on purpose.
-   * And callers that wait for their answers pile up at whichever node is a little slower just then,
-   * and leave the others partly idle.
+   * Callers that wait for their answers pile up at whichever node is a little slower just then, and
+   * leave the others partly idle. Those would be as busy with the same work.
    */
-  private double leastMarginMillis() {
-    if (giver.losesTime || load(giver.load) <= EASY_LOAD) {
-      return MARGIN_MILLIS;
-    }
-    if (load(to) > STARVED_LOAD && workAfter(0) > STARVED_WORK) {
-      return PEAK_MARGIN_MILLIS;
-    }
-    return giver.hasLaterCalls ? LATER_CALLS_MARGIN_MILLIS : MARGIN_MILLIS;
+  private double chanceMillis() {
+    double work = workAfter(0);
+    return spreadMillis(load(to) / (work > LEAST_WORK_BY_CHANCE ? Math.min(1, work) : 1));
   }
 
-  /** On a fleet of noisy machines, no peer may ever look well. */
+  /** How far the queues of equal nodes differ: 4 ms at half the load, and 60 at four fifths. */
+  private static double spreadMillis(double load) {
+    double idle = Math.max(0.01, 1 - load);
+    return IDLE_SPREAD_MILLIS / (idle * idle * idle);
+  }
+
+  /**
+   * On a fleet of noisy machines, no peer may ever look well. It is enough if one gets more done,
+   * or has far less to do.
+   */
   private boolean isWorthATry(long workMicros) {
-    int divisor = load(to) < NEVER_IDLE_LOAD ? SHORTER_DIVISOR : FAR_SHORTER_DIVISOR;
     return giver.isStuck
-        && to.queueMicros() < giver.load.queueMicros() / divisor
+        && to.queueMicros()
+            < Math.min(LONG_QUEUE_MICROS, giver.load.queueMicros() / SHORTER_DIVISOR)
+        && (workAfter(0) > 1 / CLEARLY_LESS_WORK || workAfter(workMicros) <= LEAST_WORK_BY_CHANCE)
         && cost(workMicros) <= SMALL_COST;
   }
 
@@ -136,11 +143,6 @@ record MoveRule(Giver giver, Load to) {
   /** The receiver's load once it has that work, until it has said so itself. */
   int busyPercentWith(long workMicros) {
     return (int) Math.round(100 * (load(to) + cost(workMicros)));
-  }
-
-  private static double waitMillis(Load node, double moreCost) {
-    double turn = TURN_MILLIS / (1 - Math.min(MOST_TRUSTED_LOAD, load(node) + moreCost));
-    return millis(node.queueMicros()) + turn;
   }
 
   private static double load(Load node) {

@@ -16,32 +16,45 @@ import java.util.Map;
  */
 public final class PrimaryBalancer {
   /** So many milliseconds for each call, times the milliseconds for which that has lasted. */
-  private static final double PRICE = 12_000;
+  private static final double PRICE = 4_000;
 
-  /** One pause must not reach the price, however long it is. Three in a row do. */
+  /** The backlog that one pause leaves must not reach the price at once. */
   private static final double MOST_COUNTED_GAIN_MILLIS = 40;
+
+  /** While no writes come there is no hurry, and a scan of all keys may soon be over. */
+  private static final double MOST_FOR_READS_MILLIS = 1;
+
+  private static final long WRITES_NANOS = 100_000_000L;
 
   private static final double MOST_COUNTED_MILLIS = 100;
 
   /** What each millisecond without a gain takes off the sum. */
   private static final double FORGIVEN_MILLIS = 3;
 
-  /** Beyond the price, so much more moves all the work that it leads. */
-  private static final double PRICE_OF_ALL = 30_000;
+  /**
+   * A gain that has grown by 1 ms in each ms moves all work so many times a second. The growth of a
+   * queue is the share of the work that is too much, and each handover adds to that at first.
+   */
+  private static final double PACE = 2.5;
+
+  /** Handovers are cheapest while the queue is short. */
+  private static final double LEAST_PACE = 0.2;
+
+  /** The time over which the gain has grown counts within these bounds. */
+  private static final double LEAST_GROWTH_MILLIS = 75;
+
+  private static final double MOST_GROWTH_MILLIS = 1000;
 
   private static final double SMOOTHING_NANOS = 100e6;
 
   /** A pause that is over is no queue, so a longer wait counts only if it goes on. */
   private static final long MOST_SUDDEN_NANOS = 100_000_000L;
 
-  /** A loop that is merely busy runs its ticks less late than this, on average. */
-  private static final long LOSING_TIME_NANOS = 10_000_000L;
-
   /** Each step looks at all that the node leads. */
   private static final long STEP_NANOS = 50_000_000L;
 
-  /** Where others do without this node, the writes that it leads are the only ones that wait. */
-  private static final long LEFT_OUT_MICROS = 300_000;
+  /** A write passes its primary's loop so often, and only one pass is timed. */
+  private static final int PASSES = 3;
 
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -50,12 +63,15 @@ public final class PrimaryBalancer {
   private final Map<Integer, Receiver> peers = new LinkedHashMap<>();
   private final Gifts gifts;
   private final Invitations invitations = new Invitations();
+  private final StandingQueue standing = new StandingQueue();
+  private Load announced = new Load(0, 0, -1, 0);
   private long tickedNanos;
   private long steppedNanos;
+  private long troubledNanos;
   private long gainSinceNanos = NEVER;
   private double queueNanos;
-  private double lateNanos;
   private double arrears;
+  private boolean isShedding;
 
   /** The share of its work that is due to go. It is negative after a step that gave more. */
   private double dueShare;
@@ -71,20 +87,27 @@ public final class PrimaryBalancer {
     long now = parts.env().nanos();
     long elapsedNanos = now - tickedNanos;
     tickedNanos = now;
-    Load own = measure(elapsedNanos);
+    Load own = measure(elapsedNanos, now);
     if (parts.switchboard().level() < Levels.THIRD) {
       return;
     }
-    host.links.announce(own);
+    if (differs(own, announced)) {
+      announced = own;
+      host.links.announce(own);
+    }
     followPeers(elapsedNanos, now);
-    gifts.onTick(own, lateNanos >= LOSING_TIME_NANOS || host.isMostlyLeftOut(), now);
+    isShedding &= arrears > 0;
+    gifts.onTick(own, standing.nanos() / 1000, isShedding, now);
     double gainMillis = gifts.bestGainMillis();
     gainSinceNanos = gainMillis <= 0 ? NEVER : Math.min(gainSinceNanos, now);
-    count(gainMillis, Math.min(MOST_COUNTED_MILLIS, (double) elapsedNanos / 1e6));
+    count(
+        gainMillis,
+        Math.min(MOST_COUNTED_MILLIS, (double) elapsedNanos / 1e6),
+        host.work.waits.hasAWriteComeSince(now - elapsedNanos - WRITES_NANOS));
     if (dueShare > 0 && now - steppedNanos >= STEP_NANOS) {
       shed(now);
     } else if (arrears == 0) {
-      invitations.onCalm(own.primaries(), peers.values(), now);
+      invitations.onCalm(own.primaries(), peers.values(), gifts.usualWorkMicros(), now);
     }
     for (Receiver peer : peers.values()) {
       int wanted = peer.link.takeInvitation();
@@ -95,19 +118,33 @@ public final class PrimaryBalancer {
   }
 
   /** Syncs do not count, since a write waits for every member's, whoever leads. */
-  private Load measure(long elapsedNanos) {
+  private Load measure(long elapsedNanos, long now) {
     long tickNanos = parts.timing().tickNanos();
-    long latestNanos = Math.max(elapsedNanos - tickNanos, host.links.gauge.queueNanos());
-    latestNanos = Math.min(latestNanos, (long) (2 * queueNanos) + MOST_SUDDEN_NANOS);
+    long lateNanos = Math.max(0, elapsedNanos - tickNanos);
+    long waitNanos =
+        Math.max(lateNanos + host.work.waits.takeMeanNanos(now), host.links.gauge.backlogNanos());
+    int passes = host.links.gauge.isLoopRestless() ? PASSES : 1;
+    standing.add(passes * (host.work.isDominated() ? lateNanos : waitNanos), now);
+    long latestNanos = Math.min(waitNanos, (long) (2 * queueNanos) + MOST_SUDDEN_NANOS);
     double weight = (double) Math.min(elapsedNanos, 2 * tickNanos) / SMOOTHING_NANOS;
     queueNanos += Math.min(1, weight) * ((double) latestNanos - queueNanos);
-    long tickLateNanos = Math.min(elapsedNanos - tickNanos, 2 * tickNanos);
-    lateNanos += Math.min(1, weight) / 3 * ((double) tickLateNanos - lateNanos);
     return new Load(
-        (long) (queueNanos / 1000) + (host.isMostlyLeftOut() ? LEFT_OUT_MICROS : 0),
+        (long) (queueNanos / 1000),
         host.links.gauge.busyPercent(),
         host.primaries(),
         host.work.microsPerSecond());
+  }
+
+  /** Each peer pays a message for a new figure. */
+  private static boolean differs(Load one, Load other) {
+    return one.primaries() != other.primaries()
+        || Math.abs(one.busyPercent() - other.busyPercent()) >= 3
+        || differ(one.queueMicros(), other.queueMicros())
+        || differ(one.workMicros(), other.workMicros());
+  }
+
+  private static boolean differ(long micros, long otherMicros) {
+    return Math.abs(micros - otherMicros) > 2000 + Math.max(micros, otherMicros) / 8;
   }
 
   /** The lag that all links share is this node's own. */
@@ -129,18 +166,27 @@ public final class PrimaryBalancer {
   }
 
   private static boolean takesPrimaries(Link link) {
-    return link.load() != null && link.isNeeded() && link.isWell() && !link.isSaturated();
+    return link.load() != null
+        && link.isNeeded()
+        && link.isWell()
+        && !link.isLate()
+        && !link.isSaturated();
   }
 
-  private void count(double gainMillis, double millis) {
+  private void count(double gainMillis, double millis, boolean writesCome) {
+    troubledNanos = arrears == 0 ? tickedNanos : troubledNanos;
     if (gainMillis <= 0) {
       arrears = Math.max(0, arrears - FORGIVEN_MILLIS * millis);
       dueShare = arrears == 0 ? 0 : Math.min(0, dueShare);
       return;
     }
-    arrears = Math.min(PRICE, arrears + Math.min(gainMillis, MOST_COUNTED_GAIN_MILLIS) * millis);
+    double mostMillis = writesCome ? MOST_COUNTED_GAIN_MILLIS : MOST_FOR_READS_MILLIS;
+    arrears = Math.min(PRICE, arrears + Math.min(gainMillis, mostMillis) * millis);
     if (arrears == PRICE) {
-      dueShare = Math.min(1, dueShare + gainMillis * millis / PRICE_OF_ALL);
+      double grownMillis =
+          Math.min(MOST_GROWTH_MILLIS, (double) (tickedNanos - troubledNanos) / 1e6);
+      double growth = gainMillis / Math.max(LEAST_GROWTH_MILLIS, grownMillis);
+      dueShare = Math.min(1, dueShare + Math.max(LEAST_PACE, PACE * growth) * millis / 1000);
     }
   }
 
@@ -150,7 +196,8 @@ public final class PrimaryBalancer {
     long givenMicros = gifts.shed((long) (dueShare * allMicros), gainSinceNanos, now);
     dueShare = Math.min(0, dueShare - (double) givenMicros / allMicros);
     if (givenMicros > 0) {
-      invitations.onShed(now);
+      isShedding = true;
+      invitations.onShed(gifts.usualWorkMicros(), now);
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.understudy.node.link;
 import dev.understudy.env.Environment;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when one link's heartbeats leave, so that they share their frames with other messages.
@@ -18,6 +19,7 @@ final class Heartbeats {
   private boolean idle;
   private boolean mayRide;
   private boolean roundDue;
+  private PeerMessage.@Nullable Load toldLoad;
   private long sentNanos;
   private long receivedNanos;
 
@@ -95,6 +97,7 @@ final class Heartbeats {
   }
 
   void onDown() {
+    toldLoad = null;
     riders.clear();
     wakeWaiters();
   }
@@ -105,8 +108,9 @@ final class Heartbeats {
       sendRiders();
       sentNanos = env.nanos();
       link.send(link.heartbeat(sentNanos, urgent));
-      if (links.load != null) {
-        link.send(links.load);
+      if (links.load != null && !links.load.equals(toldLoad)) {
+        toldLoad = links.load;
+        link.send(toldLoad);
       }
     }
   }

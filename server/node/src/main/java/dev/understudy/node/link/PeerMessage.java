@@ -101,7 +101,7 @@ public sealed interface PeerMessage {
   }
 
   /**
-   * Goes with each heartbeat of a node that takes primaries from its peers. It needs the third
+   * Goes with a heartbeat, if it has changed, from a node that takes primaries. It needs the third
    * feature level.
    *
    * @param queueMicros how long a call has lately waited there, for the loop or the worker

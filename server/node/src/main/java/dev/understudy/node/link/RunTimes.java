@@ -11,24 +11,11 @@ public final class RunTimes {
 
   private long medianNanos;
   private long unsampledNanos;
-  private long meanNanos;
-  private long sumNanos;
-  private int samples;
 
   public void add(long nanos) {
     long stepNanos = Math.max(LEAST_STEP_NANOS, medianNanos / 4);
     medianNanos += Math.max(-stepNanos, Math.min(stepNanos, nanos - medianNanos));
     unsampledNanos = 0;
-    sumNanos += nanos;
-    samples++;
-  }
-
-  /** The mean of those that were timed since the last call. Without any, that call's fades. */
-  long latestNanos() {
-    meanNanos = samples > 0 ? sumNanos / samples : meanNanos * 3 / 4;
-    sumNanos = 0;
-    samples = 0;
-    return meanNanos;
   }
 
   /** It is forgotten once no write has run for a while. */

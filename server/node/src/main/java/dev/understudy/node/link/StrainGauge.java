@@ -88,9 +88,14 @@ public final class StrainGauge {
         workMicros);
   }
 
-  /** How long calls have lately waited to be read or run. */
-  public long queueNanos() {
-    return Math.max(Math.max(runs.latestNanos(), callWaitNanos), state.queueNanos());
+  /** How long the calls that have piled up will take. */
+  public long backlogNanos() {
+    return Math.max(callWaitNanos, state.queueNanos());
+  }
+
+  /** Whether it is the loop that calls wait for, which they pass several times. */
+  public boolean isLoopRestless() {
+    return busyShares.length > 0 && busyShares[0] >= RESTLESS_SHARE;
   }
 
   /** Of its busiest thread. */

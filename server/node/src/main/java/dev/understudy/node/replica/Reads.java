@@ -99,6 +99,7 @@ final class Reads {
     boolean leased = ground == ReadRight.Ground.LEASES;
     led.node.parts.observer().onRead(led.number, primary.term, led.state.appliedIndex(), leased);
     running.add(read);
+    read.servedNanos = nowNanos;
     led.writes.onRead();
     led.state.read(read.request.command(), read);
     return true;
@@ -135,6 +136,8 @@ final class Reads {
     private @Nullable Taken nextTwin;
     private boolean wasParked;
 
+    private long servedNanos;
+
     Taken(Caller caller, ReadRequest request, int weight, long takenNanos, long point) {
       this.caller = caller;
       this.request = request;
@@ -168,6 +171,7 @@ final class Reads {
     @Override
     public void accept(Status status, byte[] result) {
       leaveRunning();
+      led.node.host.work.waits.add(led.node.parts.clock().turnNanos() - servedNanos);
       answer(status, result);
       boolean dropped = nextTwin != null && status == Status.OK && DroppedResults.is(result);
       for (Taken twin = nextTwin, next; twin != null; twin = next) {

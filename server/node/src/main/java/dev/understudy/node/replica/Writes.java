@@ -76,6 +76,7 @@ public final class Writes {
   private long timedIndex;
 
   private long timedNanos;
+  private long sampledNanos;
 
   /** Writes that have run, and whose outcome the entry that carries them will bring. */
   private final ArrayDeque<Taken> awaitingCarrier = new ArrayDeque<>(0);
@@ -295,7 +296,8 @@ public final class Writes {
     openIfItCan();
     // Only callers' writes are timed. Peers that have no later calls would seem far quicker.
     long now = led.node.parts.clock().turnNanos();
-    if (timedIndex == 0 && now - timedNanos >= RunTimes.SAMPLE_EVERY_NANOS) {
+    led.node.host.work.waits.onWriteCame(now);
+    if (timedIndex == 0) {
       timedIndex = lastNumberedIndex + 1;
       timedNanos = now;
     }
@@ -445,7 +447,12 @@ public final class Writes {
     }
     if (timedIndex != 0 && timedIndex <= lastLoggedIndex) {
       timedIndex = 0;
-      led.node.gauge().runs.add(led.node.parts.clock().turnNanos() - timedNanos);
+      long waitNanos = led.node.parts.clock().turnNanos() - timedNanos;
+      led.node.host.work.waits.add(waitNanos);
+      if (timedNanos - sampledNanos >= RunTimes.SAMPLE_EVERY_NANOS) {
+        sampledNanos = timedNanos;
+        led.node.gauge().runs.add(waitNanos);
+      }
     }
   }
 

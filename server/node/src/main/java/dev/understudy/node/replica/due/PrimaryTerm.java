@@ -137,7 +137,7 @@ public final class PrimaryTerm {
 
   /** Logs an encoded system command, if it {@link #canRun}, and returns its index. */
   public long log(byte[] command) {
-    led.node.host.work.onLaterCall(led.primary);
+    led.node.host.work.onCall(led.primary);
     calls++;
     return led.writes.runSystem(command);
   }

@@ -13,9 +13,14 @@ public final class WorkMeter {
 
   private static final long PERIOD_NANOS = 250_000_000L;
 
+  /** Moving the rest would hardly shorten the queue of a primary with this share. */
+  private static final double NEARLY_ALL = 0.8;
+
+  public final CallWaits waits = new CallWaits();
+
   private final NodeClock clock;
   private final Sum all = new Sum();
-  private long laterCallsUntilNanos;
+  private Sum heaviest = new Sum();
 
   /** Work that counts for less as it ages. */
   public static final class Sum {
@@ -37,20 +42,19 @@ public final class WorkMeter {
     add(primary, CALL_NANOS);
   }
 
-  /** Of a timer, a message or the like. */
-  public void onLaterCall(Primary primary) {
-    onCall(primary);
-    laterCallsUntilNanos = clock.turnNanos() + 4 * PERIOD_NANOS;
-  }
-
-  public boolean hasLaterCalls() {
-    return clock.turnNanos() < laterCallsUntilNanos;
+  /** Whether one primary has nearly all the work. Its queue is its own, wherever it is led. */
+  public boolean isDominated() {
+    long period = clock.turnNanos() / PERIOD_NANOS;
+    return (double) heaviest.in(period) > NEARLY_ALL * (double) all.in(period);
   }
 
   public void add(Primary primary, long nanos) {
     long period = clock.turnNanos() / PERIOD_NANOS;
     primary.work.nanos = primary.work.in(period) + nanos;
     all.nanos = all.in(period) + nanos;
+    if (primary.work.nanos > all.nanos / 2) {
+      heaviest = primary.work;
+    }
   }
 
   /** Its work leaves with it. */

@@ -1,0 +1,34 @@
+package dev.understudy.node.balance;
+
+import java.util.ArrayDeque;
+
+/**
+ * The least that calls have lately waited. A node that keeps up has bursts and pauses too, and its
+ * queue empties in between. Leading less would not end those, as writes also wait for its acks.
+ */
+final class StandingQueue {
+  private static final long SPAN_NANOS = 100_000_000L;
+
+  /** Those that no later one undercuts, so the first is the least. */
+  private final ArrayDeque<Sample> rising = new ArrayDeque<>();
+
+  private long latestNanos;
+
+  /** A wait holds until the next is taken, so one pause never fills the span. */
+  private record Sample(long waitNanos, long untilNanos) {}
+
+  void add(long waitNanos, long now) {
+    while (!rising.isEmpty() && rising.getLast().waitNanos >= latestNanos) {
+      rising.removeLast();
+    }
+    rising.add(new Sample(latestNanos, now));
+    latestNanos = waitNanos;
+    while (now - rising.getFirst().untilNanos > SPAN_NANOS) {
+      rising.removeFirst();
+    }
+  }
+
+  long nanos() {
+    return rising.isEmpty() ? 0 : Math.min(latestNanos, rising.getFirst().waitNanos);
+  }
+}
