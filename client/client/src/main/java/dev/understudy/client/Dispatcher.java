@@ -108,6 +108,7 @@ final class Dispatcher implements NodeConnection.Listener {
     Lane lane = call.lane;
     links.recentNanos = now;
     links.pace.onCall();
+    env.onCall();
     call.deadlineNanos = shedder.deadlineOf(call.madeNanos);
     calls.add(call);
     openBytes += call.command.length;

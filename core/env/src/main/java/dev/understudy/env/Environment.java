@@ -144,6 +144,9 @@ public interface Environment {
   /** Notes work that the emulator cannot see, so that it can charge processor time for it. */
   default void did(Work work) {}
 
+  /** Notes that a call has begun on this loop, whose rate tells whether gathering work hurts. */
+  default void onCall() {}
+
   /** Tells the operator of an infrequent event. */
   void log(Level level, String message);
 

@@ -161,6 +161,7 @@ public final class Loop {
 
   void setSpin(long nanos) {
     spinNanos = nanos;
+    poller.mayGather = nanos == 0;
   }
 
   public void guard(Runnable task) {

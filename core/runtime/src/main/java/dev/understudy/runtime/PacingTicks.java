@@ -9,12 +9,18 @@ import java.util.ArrayDeque;
  * no packet and only shares wake-ups and syncs. Timers and completions run at once.
  */
 public final class PacingTicks {
+  static final long BEAT_NANOS = Long.getLong("beat", 500_000);
+  private static final int BEATS_FOR_A_SEND = Integer.getInteger("beats", 2);
+
   private final ArrayDeque<Runnable> heldSends = new ArrayDeque<>();
   private Pacing pacing = new Pacing(0, () -> 0);
   private long gapNanos;
   private long readAtNanos;
   private long sendAtNanos;
   private boolean leftUnread;
+  private boolean isOnBeat;
+  private long beatNanos;
+  private int beats;
 
   void follow(Pacing chosen) {
     pacing = chosen;
@@ -22,6 +28,11 @@ public final class PacingTicks {
 
   public boolean isPacing() {
     return gapNanos > 0;
+  }
+
+  /** Whether small frames are to wait for {@link #hold}. */
+  public boolean holdsSends() {
+    return isPacing() || isOnBeat;
   }
 
   public void onPeerRead(Pacing.Peer peer, int bytes) {
@@ -38,20 +49,38 @@ public final class PacingTicks {
   }
 
   /** Called between turns. Sends what is due, and says how long to leave the sockets unread. */
-  long restNanos(long nowNanos) {
+  long restNanos(long nowNanos, boolean gathers) {
     gapNanos = pacing.gapNanos(nowNanos);
+    isOnBeat = gathers && !isPacing();
+    boolean readAgain = leftUnread;
+    leftUnread = false;
+    if (isOnBeat) {
+      if (beats >= BEATS_FOR_A_SEND) {
+        beats = 0;
+        sendHeld();
+      }
+      return readAgain ? 0 : Math.max(0, beatNanos - nowNanos);
+    }
     if (!isPacing() || nowNanos >= sendAtNanos) {
       sendHeld();
       sendAtNanos = nowNanos + gapNanos;
       readAtNanos = nowNanos;
     }
-    boolean readAgain = leftUnread;
-    leftUnread = false;
     if (!isPacing() || nowNanos >= readAtNanos) {
       readAtNanos = nowNanos + gapNanos / 2;
       return 0;
     }
     return readAgain ? 0 : Math.min(readAtNanos, sendAtNanos) - nowNanos;
+  }
+
+  boolean isOnBeat() {
+    return isOnBeat;
+  }
+
+  /** The sockets are about to be read. */
+  void onBeat(long nowNanos) {
+    beatNanos = nowNanos + BEAT_NANOS;
+    beats++;
   }
 
   void sendHeld() {

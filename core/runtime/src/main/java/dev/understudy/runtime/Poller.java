@@ -50,6 +50,9 @@ public final class Poller implements IoHandler {
 
   final Stopwatch busy = new Stopwatch();
 
+  final Gathering gathering = new Gathering(busy);
+  boolean mayGather = true;
+
   private final IoHandler epoll;
   private final PacingTicks ticks;
   private volatile @Nullable Thread resting;
@@ -81,14 +84,19 @@ public final class Poller implements IoHandler {
 
   @Override
   public int run(IoHandlerContext context) {
-    long restNanos = ticks.restNanos(System.nanoTime());
-    if (restNanos > 0) {
+    long now = System.nanoTime();
+    long restNanos =
+        ticks.restNanos(now, mayGather && gathering.isOn(now, System.currentTimeMillis()));
+    if (ticks.isOnBeat()) {
+      return runOnBeat(context, now + restNanos, restNanos > 0);
+    } else if (restNanos > 0) {
       rest(context, restNanos);
       return 0;
     } else if (ticks.isPacing()) {
       return epoll.run(NO_WAIT);
     }
     if (context.canBlock()) {
+      gathering.onSleep();
       busy.stop(System.nanoTime());
       lent = true;
       unattended.release();
@@ -98,6 +106,22 @@ public final class Poller implements IoHandler {
     } finally {
       takeBack();
     }
+  }
+
+  /** Nothing ends this sleep, so no other thread pays for a wake-up. */
+  private int runOnBeat(IoHandlerContext context, long beatNanos, boolean isEarly) {
+    if (isEarly && !context.canBlock()) {
+      return 0;
+    }
+    long now = System.nanoTime();
+    if (now < beatNanos) {
+      busy.stop(now);
+      LockSupport.parkNanos(beatNanos - now);
+      now = System.nanoTime();
+      busy.start(now);
+    }
+    ticks.onBeat(now);
+    return epoll.run(NO_WAIT);
   }
 
   private void rest(IoHandlerContext context, long nanos) {

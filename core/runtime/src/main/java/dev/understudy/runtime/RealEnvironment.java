@@ -157,6 +157,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   /** Lets the loop gather work for up to this long, as {@link Pacing} decides. */
   public void setTurnGap(long nanos) {
     pace(new Pacing(nanos, new Processors(loop.poller().busy)::busyShare));
+    execute(() -> loop.poller().mayGather = nanos > 0);
   }
 
   void pace(Pacing pacing) {
@@ -196,6 +197,11 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   @Override
   public Timer schedule(long delayNanos, Runnable task) {
     return loop.schedule(delayNanos, task);
+  }
+
+  @Override
+  public void onCall() {
+    loop.poller().gathering.onCall();
   }
 
   @Override

@@ -113,6 +113,11 @@ public final class FaultyEnvironment implements Environment {
   }
 
   @Override
+  public void onCall() {
+    real.onCall();
+  }
+
+  @Override
   public void atEndOfTurn(Runnable task) {
     real.atEndOfTurn(task);
   }

@@ -137,7 +137,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
       return;
     }
     int whole = Integer.BYTES + length;
-    if (loop.ticks.isPacing()
+    if (loop.ticks.holdsSends()
         && waiting == 0
         && backlog.tryHold(network.allocator, frame, length)) {
       return;

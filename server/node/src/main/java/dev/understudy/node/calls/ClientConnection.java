@@ -102,6 +102,7 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
   }
 
   private void onRequest(Request request) {
+    parts.env().onCall();
     Attempt attempt = new Attempt(request);
     if (exceedsShare()) {
       calls.replicas.countRefusal();

@@ -81,6 +81,11 @@ public abstract class TapedEnvironment implements Environment {
   }
 
   @Override
+  public void onCall() {
+    tape.act(() -> world().onCall());
+  }
+
+  @Override
   public void atEndOfTurn(Runnable task) {
     tape.output(RecordKind.TASK, 0);
     Tape.Callback due = tape.expect(task);

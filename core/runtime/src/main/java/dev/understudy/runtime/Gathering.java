@@ -1,0 +1,109 @@
+package dev.understudy.runtime;
+
+import dev.understudy.env.Stopwatch;
+
+/**
+ * Decides whether a loop takes its turns on a beat. Otherwise turns shrink until they fill it, and
+ * a call costs three times as much at a third of the peak as at the peak.
+ *
+ * <p>The beat would slow callers that wait for each answer, so the loop finds out: for a moment in
+ * each second it does the opposite, and compares the rates of calls. That moment goes by the wall
+ * clock, so that a call's client and nodes all try together. See journal/cost-of-a-turn.md.
+ */
+final class Gathering {
+  static final long ROUND_MILLIS = 1024;
+  static final long TRIAL_MILLIS = 48;
+
+  /** For so long a trial's calls still have the pace of the time before. */
+  private static final long SETTLING_MILLIS = 8;
+
+  /** Between trials that keep slowing the callers. */
+  private static final int MOST_ROUNDS = 16;
+
+  // A loop with less to do, or with longer turns, has little to save.
+  private static final double LEAST_BUSY_SHARE = 0.25;
+  private static final double LEAST_SLEEPS_PER_SECOND = 3000;
+
+  /** Of the calls that come without a beat. A trial errs by about as much as this leaves. */
+  private static final double LEAST_KEPT_SHARE = 0.92;
+
+  private enum Phase {
+    USUAL,
+    SETTLING,
+    TRIAL
+  }
+
+  private record Pace(double callsPerSecond, boolean isWasteful) {}
+
+  private final Stopwatch busy;
+  private Phase phase = Phase.USUAL;
+  private long round;
+  private int roundsApart = 1;
+  private boolean isChosen;
+  private Pace usual = new Pace(0, false);
+  private double keptShare = LEAST_KEPT_SHARE;
+
+  // Since the phase began.
+  private long sinceNanos;
+  private long busyBeforeNanos;
+  private long calls;
+  private long sleeps;
+
+  Gathering(Stopwatch busy) {
+    this.busy = busy;
+  }
+
+  void onCall() {
+    calls++;
+  }
+
+  void onSleep() {
+    sleeps++;
+  }
+
+  /** Whether the next turn is to wait for the beat. */
+  boolean isOn(long nowNanos, long wallMillis) {
+    long nowRound = wallMillis / ROUND_MILLIS;
+    long intoRound = wallMillis % ROUND_MILLIS;
+    if (nowRound != round) {
+      round = nowRound;
+      // A loop that has slept through its trial has nothing to gather.
+      isChosen &= phase == Phase.USUAL;
+      usual = endPhase(nowNanos);
+      boolean isDue = isChosen || (usual.isWasteful && round % roundsApart == 0);
+      phase = isDue && intoRound < SETTLING_MILLIS ? Phase.SETTLING : Phase.USUAL;
+    } else if (phase == Phase.SETTLING && intoRound >= SETTLING_MILLIS) {
+      endPhase(nowNanos);
+      phase = Phase.TRIAL;
+    } else if (phase == Phase.TRIAL && intoRound >= TRIAL_MILLIS) {
+      Pace tried = endPhase(nowNanos);
+      judge(isChosen ? usual : tried, isChosen ? tried : usual);
+      phase = Phase.USUAL;
+    }
+    return isChosen == (phase == Phase.USUAL);
+  }
+
+  private void judge(Pace with, Pace without) {
+    double share = with.callsPerSecond / Math.max(1, without.callsPerSecond);
+    // A pause or a burst in one trial must not outweigh several others.
+    keptShare += (Math.max(0.6, Math.min(1.1, share)) - keptShare) / 3;
+    isChosen = without.isWasteful && keptShare >= LEAST_KEPT_SHARE;
+    roundsApart = share >= LEAST_KEPT_SHARE ? 1 : Math.min(MOST_ROUNDS, 2 * roundsApart);
+  }
+
+  private Pace endPhase(long nowNanos) {
+    double nanos = (double) Math.max(1, nowNanos - sinceNanos);
+    long busyNanos = busy.totalNanos(nowNanos);
+    Pace pace =
+        new Pace(
+            calls * 1e9 / nanos,
+            calls > 0
+                && busyNanos - busyBeforeNanos >= LEAST_BUSY_SHARE * nanos
+                && sleeps * 1e9 / nanos >= LEAST_SLEEPS_PER_SECOND);
+    sinceNanos = nowNanos;
+    busyBeforeNanos = busyNanos;
+    calls = 0;
+    sleeps = 0;
+    return pace;
+  }
+}
