@@ -33,14 +33,14 @@ final class Gathering {
     TRIAL
   }
 
-  private record Pace(double callsPerSecond, boolean isWasteful) {}
+  private record Pace(double callsPerSecond, boolean isWasteful, int sleeps, int busy) {}
 
   private final Stopwatch busy;
   private Phase phase = Phase.USUAL;
-  private long round;
+  private long trialMillis;
   private int roundsApart = 1;
   private boolean isChosen;
-  private Pace usual = new Pace(0, false);
+  private Pace usual = new Pace(0, false,0,0);
   private double keptShare = LEAST_KEPT_SHARE;
 
   // Since the phase began.
@@ -63,32 +63,42 @@ final class Gathering {
 
   /** Whether the next turn is to wait for the beat. */
   boolean isOn(long nowNanos, long wallMillis) {
-    long nowRound = wallMillis / ROUND_MILLIS;
-    long intoRound = wallMillis % ROUND_MILLIS;
-    if (nowRound != round) {
-      round = nowRound;
-      // A loop that has slept through its trial has nothing to gather.
-      isChosen &= phase == Phase.USUAL;
+    long intoTrial = wallMillis - trialMillis;
+    if (intoTrial < -2 * MOST_ROUNDS * ROUND_MILLIS) {
+      // The clock has been set back.
+      planTrial(wallMillis, 1);
+    } else if (phase == Phase.USUAL && intoTrial >= 0) {
       usual = endPhase(nowNanos);
-      boolean isDue = isChosen || (usual.isWasteful && round % roundsApart == 0);
-      phase = isDue && intoRound < SETTLING_MILLIS ? Phase.SETTLING : Phase.USUAL;
-    } else if (phase == Phase.SETTLING && intoRound >= SETTLING_MILLIS) {
+      if (intoTrial < SETTLING_MILLIS && (isChosen || usual.isWasteful)) {
+        phase = Phase.SETTLING;
+      } else {
+        planTrial(wallMillis, 1);
+      }
+    } else if (phase == Phase.SETTLING && intoTrial >= SETTLING_MILLIS) {
       endPhase(nowNanos);
       phase = Phase.TRIAL;
-    } else if (phase == Phase.TRIAL && intoRound >= TRIAL_MILLIS) {
+    } else if (phase == Phase.TRIAL && intoTrial >= TRIAL_MILLIS) {
       Pace tried = endPhase(nowNanos);
       judge(isChosen ? usual : tried, isChosen ? tried : usual);
-      phase = Phase.USUAL;
+      planTrial(wallMillis, roundsApart);
     }
     return isChosen == (phase == Phase.USUAL);
+  }
+
+  /** Loops that try the beat must not do so just when others try to do without. */
+  private void planTrial(long wallMillis, int rounds) {
+    long period = rounds * ROUND_MILLIS;
+    trialMillis = (wallMillis / period + 1) * period + (isChosen ? 0 : ROUND_MILLIS / 2);
+    phase = Phase.USUAL;
   }
 
   private void judge(Pace with, Pace without) {
     double share = with.callsPerSecond / Math.max(1, without.callsPerSecond);
     // A pause or a burst in one trial must not outweigh several others.
-    keptShare += (Math.max(0.6, Math.min(1.1, share)) - keptShare) / 3;
+    keptShare += (Math.max(0.6, Math.min(1.2, share)) - keptShare) / 3;
+    System.err.printf("GATHER %s %s chosen %s with %s without %s kept %.2f%n", Thread.currentThread().getName(), trialMillis, isChosen, with, without, keptShare);
     isChosen = without.isWasteful && keptShare >= LEAST_KEPT_SHARE;
-    roundsApart = share >= LEAST_KEPT_SHARE ? 1 : Math.min(MOST_ROUNDS, 2 * roundsApart);
+    roundsApart = isChosen || share >= LEAST_KEPT_SHARE ? 1 : Math.min(MOST_ROUNDS, 2 * roundsApart);
   }
 
   private Pace endPhase(long nowNanos) {
@@ -96,10 +106,10 @@ final class Gathering {
     long busyNanos = busy.totalNanos(nowNanos);
     Pace pace =
         new Pace(
-            calls * 1e9 / nanos,
+            Math.rint(calls * 1e9 / nanos),
             calls > 0
                 && busyNanos - busyBeforeNanos >= LEAST_BUSY_SHARE * nanos
-                && sleeps * 1e9 / nanos >= LEAST_SLEEPS_PER_SECOND);
+                && sleeps * 1e9 / nanos >= LEAST_SLEEPS_PER_SECOND, (int)(sleeps*1e9/nanos), (int)(100*(busyNanos - busyBeforeNanos)/nanos));
     sinceNanos = nowNanos;
     busyBeforeNanos = busyNanos;
     calls = 0;
