@@ -20,9 +20,9 @@ final class Gathering {
   /** Between trials that keep slowing the callers. */
   private static final int MOST_ROUNDS = 16;
 
-  // A loop with less to do, or with longer turns, has little to save.
-  private static final double LEAST_BUSY_SHARE = 0.25;
-  private static final double LEAST_SLEEPS_PER_SECOND = 3000;
+  // A loop with less to do, or with longer turns, has little to save. Half will do to go on.
+  private static final double LEAST_BUSY_SHARE = 0.2;
+  private static final double LEAST_TURNS_PER_SECOND = 3000;
 
   /** Of the calls that come without a beat. A trial errs by about as much as this leaves. */
   private static final double LEAST_KEPT_SHARE = 0.92;
@@ -47,7 +47,7 @@ final class Gathering {
   private long sinceNanos;
   private long busyBeforeNanos;
   private long calls;
-  private long sleeps;
+  private long turns;
 
   Gathering(Stopwatch busy) {
     this.busy = busy;
@@ -57,12 +57,9 @@ final class Gathering {
     calls++;
   }
 
-  void onSleep() {
-    sleeps++;
-  }
-
   /** Whether the next turn is to wait for the beat. */
   boolean isOn(long nowNanos, long wallMillis) {
+    turns++;
     long intoTrial = wallMillis - trialMillis;
     if (intoTrial < -2 * MOST_ROUNDS * ROUND_MILLIS) {
       // The clock has been set back.
@@ -104,16 +101,16 @@ final class Gathering {
   private Pace endPhase(long nowNanos) {
     double nanos = (double) Math.max(1, nowNanos - sinceNanos);
     long busyNanos = busy.totalNanos(nowNanos);
-    Pace pace =
-        new Pace(
-            Math.rint(calls * 1e9 / nanos),
-            calls > 0
-                && busyNanos - busyBeforeNanos >= LEAST_BUSY_SHARE * nanos
-                && sleeps * 1e9 / nanos >= LEAST_SLEEPS_PER_SECOND, (int)(sleeps*1e9/nanos), (int)(100*(busyNanos - busyBeforeNanos)/nanos));
+    double leeway = isChosen ? 0.5 : 1;
+    boolean isWasteful =
+        calls > 0
+            && busyNanos - busyBeforeNanos >= leeway * LEAST_BUSY_SHARE * nanos
+            && turns * 1e9 / nanos >= leeway * LEAST_TURNS_PER_SECOND;
+    Pace pace = new Pace(Math.rint(calls * 1e9 / nanos), isWasteful, (int)(turns*1e9/nanos), (int)(100*(busyNanos - busyBeforeNanos)/nanos));
     sinceNanos = nowNanos;
     busyBeforeNanos = busyNanos;
     calls = 0;
-    sleeps = 0;
+    turns = 0;
     return pace;
   }
 }

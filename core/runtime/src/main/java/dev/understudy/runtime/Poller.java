@@ -96,7 +96,6 @@ public final class Poller implements IoHandler {
       return epoll.run(NO_WAIT);
     }
     if (context.canBlock()) {
-      gathering.onSleep();
       busy.stop(System.nanoTime());
       lent = true;
       unattended.release();

@@ -70,7 +70,7 @@ public final class CallHost {
   /** For the loop only: each partition's newest write that waits to run alone, if it has one. */
   final Slots<CallToWrite> lastQueuedWrites = new Slots<>();
 
-  final StagedRuns stagedRuns;
+  public final StagedRuns stagedRuns;
   final CheckedStates checkedStates = new CheckedStates();
 
   /** Only the worker changes it. */
@@ -95,7 +95,7 @@ public final class CallHost {
     this.tableSeed = tableSeed;
     limits = host.settings().calls();
     reloads = host.service().reloads();
-    stagedRuns = new StagedRuns(host.env(), queue, host.settings().writeBackBytes() / STAGED_SHARE);
+    stagedRuns = new StagedRuns(host.env(), host.observer(), queue, host.settings().writeBackBytes() / STAGED_SHARE);
     queue.whenHeapFills(this::onHeapFilling);
     queue.whenOthersFillHeap(this::renewInstances);
     queue.atEachTick(this::freeRetiredClasses);

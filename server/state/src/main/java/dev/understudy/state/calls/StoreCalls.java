@@ -184,18 +184,29 @@ public final class StoreCalls {
       dismissRunner();
     }
     if (runner != null || !shared.stagedRuns.tryAdd(this, run)) {
-      shared.queue.addLater(new ApplyRun(run, runner));
+      shared.queue.addLater(new ApplyRun(run, runner, StagedRuns.NONE));
     }
     shared.host.observer().onApplied(partition, run);
     sendHeld();
   }
 
-  void queueStaged(Entries runs) {
-    shared.queue.addLater(new ApplyRun(runs, null));
+  void queueStaged(Entries runs, int page) {
+    appliedIndex = Math.max(appliedIndex, runs.lastIndex());
+    shared.queue.addLater(new ApplyRun(runs, null, page));
   }
 
-  long appliedIndex() {
-    return appliedIndex;
+  /** The state has the entries through that one already. */
+  public void startAfter(long index) {
+    appliedIndex = index;
+  }
+
+  public long appliedIndex() {
+    return stagedPage == StagedRuns.NONE ? appliedIndex : shared.stagedRuns.lastIndexIn(stagedPage);
+  }
+
+  /** For {@link StagedRuns#tryJoin}. */
+  public int stagedPage() {
+    return stagedPage;
   }
 
   void hold(CallToRead read) {
@@ -324,6 +335,7 @@ public final class StoreCalls {
 
   Runner runner() {
     if (runner == null) {
+      track.queueWithheld();
       runner = new Runner(shared, partition, track);
       shared.running.add(this);
     }
@@ -436,6 +448,7 @@ public final class StoreCalls {
 
   private final class ApplyRun extends StoreJob {
     private final Entries run;
+    private final int page;
 
     // Kept from the run, so that reading ahead need not wait for it.
     private final byte[] bytes;
@@ -453,9 +466,10 @@ public final class StoreCalls {
     private Mode foundMode = Mode.OPEN;
     private Mode leftMode = Mode.OPEN;
 
-    ApplyRun(Entries run, @Nullable Runner ranBy) {
+    ApplyRun(Entries run, @Nullable Runner ranBy, int page) {
       super(StoreCalls.this);
       this.run = run;
+      this.page = page;
       this.ranBy = ranBy;
       bytes = run.array();
       offset = run.offset();
@@ -508,6 +522,9 @@ public final class StoreCalls {
 
     @Override
     void report() {
+      if (page != StagedRuns.NONE) {
+        shared.stagedRuns.giveBack(page);
+      }
       tellOfRerun(rerunIndex);
       // Otherwise the partition need not be fetched into the processor's cache again.
       if (foundMode != Mode.OPEN || leftMode != Mode.OPEN) {

@@ -1,5 +1,6 @@
 package dev.understudy.state.runs;
 
+import dev.understudy.state.calls.StagedRuns;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.DiskStore;
@@ -56,7 +57,6 @@ public final class RunState implements ShardedState {
   private boolean takesCalls;
   private @Nullable Donors donors;
   private @Nullable Stop toldFlaw;
-  private long appliedIndex;
   private Position durable;
   private Position stored;
   private long storedBytes;
@@ -78,7 +78,7 @@ public final class RunState implements ShardedState {
     health = shard.health;
     layers = new Layers(this, position, damage);
     calls = new StoreCalls(worker.callHost, partition, layers.track, layers);
-    appliedIndex = position.index();
+    calls.startAfter(position.index());
     durable = position;
     stored = position;
     storedBytes = position.index() == 0 ? 0 : shard.bytesOfEach();
@@ -232,7 +232,7 @@ public final class RunState implements ShardedState {
 
   @Override
   public long appliedIndex() {
-    return appliedIndex;
+    return calls.appliedIndex();
   }
 
   @Override
@@ -262,19 +262,26 @@ public final class RunState implements ShardedState {
 
   @Override
   public void apply(Entry entry, @Nullable Answer answer) {
-    appliedIndex = entry.index();
     calls.apply(entry, answer);
   }
 
   @Override
   public void apply(Entries run) {
-    appliedIndex = run.lastIndex();
     calls.apply(run);
+  }
+
+  /** Where its next section may go, with {@link #stagedPage}. */
+  public StagedRuns stagedRuns() {
+    return worker.callHost.stagedRuns;
+  }
+
+  public int stagedPage() {
+    return calls.stagedPage();
   }
 
   @Override
   public boolean canRunAfter(long index) {
-    return appliedIndex >= index;
+    return appliedIndex() >= index;
   }
 
   @Override
@@ -296,7 +303,7 @@ public final class RunState implements ShardedState {
 
   @Override
   public void checkpoint() {
-    if (appliedIndex == durable.index()) {
+    if (appliedIndex() == durable.index()) {
       onDurable(durable);
     } else {
       engine.catalog.hurry();

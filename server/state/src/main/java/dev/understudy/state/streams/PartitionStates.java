@@ -1,5 +1,6 @@
 package dev.understudy.state.streams;
 
+import dev.understudy.state.calls.StagedRuns;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.Section;
@@ -30,6 +31,8 @@ public final class PartitionStates {
   // These are by a partition's place in the stream.
   private final @Nullable RunState[] states;
   private final long[] terms;
+  private final @Nullable StagedRuns[] stages;
+  private final int[] stagedPages;
 
   private final BitSet changed = new BitSet();
 
@@ -54,6 +57,8 @@ public final class PartitionStates {
     this.events = events;
     states = new RunState[numbers.size()];
     terms = new long[numbers.size()];
+    stages = new StagedRuns[numbers.size()];
+    stagedPages = new int[numbers.size()];
     numbers.stream().filter(engine::has).forEach(this::get);
     appliedTerms.forEach(
         (partition, term) -> {
@@ -72,6 +77,7 @@ public final class PartitionStates {
       shards.add(state.shard);
       state.reportTo(events);
       states[place] = state;
+      stages[place] = state.stagedRuns();
       terms[place] = state.storedPosition().term();
       storedBytes += state.storedBytes();
     }
@@ -104,8 +110,13 @@ public final class PartitionStates {
 
   /** Says whether the section fits its partition. A replay passes over what that has already. */
   boolean apply(Section section) {
-    RunState state = get(section.partition());
     int place = numbers.indexOf(section.partition());
+    int page = stagedPages[place];
+    if (page != StagedRuns.NONE && Objects.requireNonNull(stages[place]).tryJoin(page, section)) {
+      changed.set(place);
+      return true;
+    }
+    RunState state = get(section.partition());
     Entries run = section.run();
     long next = state.appliedIndex() + 1;
     if (run.lastIndex() < next) {
@@ -119,6 +130,7 @@ public final class PartitionStates {
     terms[place] = run.term();
     changed.set(place);
     state.apply(run.from(next));
+    stagedPages[place] = state.stagedPage();
     return true;
   }
 
@@ -143,6 +155,7 @@ public final class PartitionStates {
       storedBytes -= state.storedBytes();
       states[place] = null;
       terms[place] = 0;
+      stagedPages[place] = StagedRuns.NONE;
       changed.clear(place);
     }
     engine.erase(old.stream().map(state -> state.partition).toList(), positions::positionOf);

@@ -129,7 +129,7 @@ public final class Track extends Warmable {
     return revocations - mark >= 2;
   }
 
-  void queueWithheld() {
+  public void queueWithheld() {
     if (isWithheld) {
       releaseWithheld.run();
     }
