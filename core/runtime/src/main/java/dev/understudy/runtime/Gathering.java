@@ -11,8 +11,8 @@ import dev.understudy.env.Stopwatch;
  * clock, so that a call's client and nodes all try together. See journal/cost-of-a-turn.md.
  */
 final class Gathering {
-  static final long ROUND_MILLIS = 1024;
-  static final long TRIAL_MILLIS = 48;
+  private static final long ROUND_MILLIS = 1024;
+  private static final long TRIAL_MILLIS = 48;
 
   /** For so long a trial's calls still have the pace of the time before. */
   private static final long SETTLING_MILLIS = 8;
@@ -33,14 +33,14 @@ final class Gathering {
     TRIAL
   }
 
-  private record Pace(double callsPerSecond, boolean isWasteful, int sleeps, int busy) {}
+  private record Pace(double callsPerSecond, boolean isWasteful) {}
 
   private final Stopwatch busy;
   private Phase phase = Phase.USUAL;
   private long trialMillis;
   private int roundsApart = 1;
   private boolean isChosen;
-  private Pace usual = new Pace(0, false,0,0);
+  private Pace usual = new Pace(0, false);
   private double keptShare = LEAST_KEPT_SHARE;
 
   // Since the phase began.
@@ -93,7 +93,6 @@ final class Gathering {
     double share = with.callsPerSecond / Math.max(1, without.callsPerSecond);
     // A pause or a burst in one trial must not outweigh several others.
     keptShare += (Math.max(0.6, Math.min(1.2, share)) - keptShare) / 3;
-    System.err.printf("GATHER %s %s chosen %s with %s without %s kept %.2f%n", Thread.currentThread().getName(), trialMillis, isChosen, with, without, keptShare);
     isChosen = without.isWasteful && keptShare >= LEAST_KEPT_SHARE;
     roundsApart = isChosen || share >= LEAST_KEPT_SHARE ? 1 : Math.min(MOST_ROUNDS, 2 * roundsApart);
   }
@@ -106,7 +105,7 @@ final class Gathering {
         calls > 0
             && busyNanos - busyBeforeNanos >= leeway * LEAST_BUSY_SHARE * nanos
             && turns * 1e9 / nanos >= leeway * LEAST_TURNS_PER_SECOND;
-    Pace pace = new Pace(Math.rint(calls * 1e9 / nanos), isWasteful, (int)(turns*1e9/nanos), (int)(100*(busyNanos - busyBeforeNanos)/nanos));
+    Pace pace = new Pace(calls * 1e9 / nanos, isWasteful);
     sinceNanos = nowNanos;
     busyBeforeNanos = busyNanos;
     calls = 0;

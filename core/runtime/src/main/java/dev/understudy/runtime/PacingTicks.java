@@ -7,10 +7,12 @@ import java.util.ArrayDeque;
  * Carries out a loop's {@link Pacing}. While there is a gap, the loop writes to its sockets once in
  * each, so a connection has one packet each way. It reads them twice as often, since reading costs
  * no packet and only shares wake-ups and syncs. Timers and completions run at once.
+ *
+ * <p>Without a gap it may keep the shorter beat that {@link Gathering} asks for. Timers and
+ * completions then wait for that too.
  */
 public final class PacingTicks {
-  static final long BEAT_NANOS = Long.getLong("beat", 500_000);
-  private static final int BEATS_FOR_A_SEND = Integer.getInteger("beats", 2);
+  static final long BEAT_NANOS = 500_000;
 
   private final ArrayDeque<Runnable> heldSends = new ArrayDeque<>();
   private Pacing pacing = new Pacing(0, () -> 0);
@@ -20,7 +22,6 @@ public final class PacingTicks {
   private boolean leftUnread;
   private boolean isOnBeat;
   private long beatNanos;
-  private int beats;
 
   void follow(Pacing chosen) {
     pacing = chosen;
@@ -55,9 +56,10 @@ public final class PacingTicks {
     boolean readAgain = leftUnread;
     leftUnread = false;
     if (isOnBeat) {
-      if (beats >= BEATS_FOR_A_SEND) {
-        beats = 0;
+      // That is after every second turn, or after each if they are long.
+      if (nowNanos >= sendAtNanos) {
         sendHeld();
+        sendAtNanos = nowNanos + BEAT_NANOS * 3 / 2;
       }
       return readAgain ? 0 : Math.max(0, beatNanos - nowNanos);
     }
@@ -80,7 +82,6 @@ public final class PacingTicks {
   /** The sockets are about to be read. */
   void onBeat(long nowNanos) {
     beatNanos = nowNanos + BEAT_NANOS;
-    beats++;
   }
 
   void sendHeld() {

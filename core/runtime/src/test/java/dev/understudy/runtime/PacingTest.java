@@ -61,19 +61,19 @@ class PacingTest {
     PacingTicks ticks = new PacingTicks();
     ticks.follow(pacing);
     List<String> sent = new ArrayList<>();
-    assertEquals(0, ticks.restNanos(nowNanos));
+    assertEquals(0, ticks.restNanos(nowNanos, false));
     ticks.hold(() -> sent.add("prepare"));
-    assertEquals(gap / 2 - MILLISECOND, ticks.restNanos(nowNanos + MILLISECOND));
-    assertEquals(0, ticks.restNanos(nowNanos + gap / 2));
+    assertEquals(gap / 2 - MILLISECOND, ticks.restNanos(nowNanos + MILLISECOND, false));
+    assertEquals(0, ticks.restNanos(nowNanos + gap / 2, false));
     ticks.hold(() -> sent.add("ack"));
-    assertTrue(ticks.restNanos(nowNanos + gap - MILLISECOND) > 0 && sent.isEmpty());
-    assertEquals(0, ticks.restNanos(nowNanos + gap));
+    assertTrue(ticks.restNanos(nowNanos + gap - MILLISECOND, false) > 0 && sent.isEmpty());
+    assertEquals(0, ticks.restNanos(nowNanos + gap, false));
     assertEquals(List.of("prepare", "ack"), sent);
 
     ticks.hold(() -> sent.add("late"));
-    ticks.restNanos(nowNanos + gap * 3 / 2);
+    ticks.restNanos(nowNanos + gap * 3 / 2, false);
     assertFalse(sent.contains("late"));
-    ticks.restNanos(nowNanos + 2 * gap + MILLISECOND);
+    ticks.restNanos(nowNanos + 2 * gap + MILLISECOND, false);
     assertTrue(sent.contains("late"));
   }
 
