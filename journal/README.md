@@ -142,6 +142,7 @@ One file for each design decision: the problem, the options tried with their num
 - [Backups in object storage](object-storage.md)
 - [The memory store is behind the first release](memory-store-behind.md)
 - [Pacing that follows the load](pacing.md)
+- [The cost of a turn](cost-of-a-turn.md)
 - [Offering and checking 2 million requests a second](large-loads.md)
 - [The first release's figures](first-release-figures.md)
 - [JRaft and Cassandra, with many users](peers-with-many-users.md)

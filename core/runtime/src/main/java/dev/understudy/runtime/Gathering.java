@@ -94,7 +94,8 @@ final class Gathering {
     // A pause or a burst in one trial must not outweigh several others.
     keptShare += (Math.max(0.6, Math.min(1.2, share)) - keptShare) / 3;
     isChosen = without.isWasteful && keptShare >= LEAST_KEPT_SHARE;
-    roundsApart = isChosen || share >= LEAST_KEPT_SHARE ? 1 : Math.min(MOST_ROUNDS, 2 * roundsApart);
+    roundsApart =
+        isChosen || share >= LEAST_KEPT_SHARE ? 1 : Math.min(MOST_ROUNDS, 2 * roundsApart);
   }
 
   private Pace endPhase(long nowNanos) {

@@ -95,7 +95,9 @@ public final class CallHost {
     this.tableSeed = tableSeed;
     limits = host.settings().calls();
     reloads = host.service().reloads();
-    stagedRuns = new StagedRuns(host.env(), host.observer(), queue, host.settings().writeBackBytes() / STAGED_SHARE);
+    stagedRuns =
+        new StagedRuns(
+            host.env(), host.observer(), queue, host.settings().writeBackBytes() / STAGED_SHARE);
     queue.whenHeapFills(this::onHeapFilling);
     queue.whenOthersFillHeap(this::renewInstances);
     queue.atEachTick(this::freeRetiredClasses);

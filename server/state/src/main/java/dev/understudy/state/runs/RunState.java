@@ -1,6 +1,5 @@
 package dev.understudy.state.runs;
 
-import dev.understudy.state.calls.StagedRuns;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.DiskStore;
@@ -8,6 +7,7 @@ import dev.understudy.state.Donors;
 import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.PartitionState.Completed;
 import dev.understudy.state.Stop;
+import dev.understudy.state.calls.StagedRuns;
 import dev.understudy.state.calls.StoreCalls;
 import dev.understudy.state.copy.Copies;
 import dev.understudy.state.copy.Snapshots;

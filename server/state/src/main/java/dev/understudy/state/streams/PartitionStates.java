@@ -1,9 +1,9 @@
 package dev.understudy.state.streams;
 
-import dev.understudy.state.calls.StagedRuns;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.Section;
+import dev.understudy.state.calls.StagedRuns;
 import dev.understudy.state.engine.StateEvents;
 import dev.understudy.state.runs.RunEngine;
 import dev.understudy.state.runs.RunState;
