@@ -8,7 +8,7 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import Broken
+from cluster import Broken, wait_until
 from promises import LONGEST_WAIT, Violation, Window
 from record import SECOND
 
@@ -67,7 +67,15 @@ class Injector:
 
     def _holders(self):
         """The three nodes of some partition. Three that are drawn freely seldom share one."""
-        return self.random.sample(self._placement(self.random.randrange(1000)), 3)
+        key, holders = self.random.randrange(1000), []
+
+        def has_all():
+            """A backup that is late is left out for a moment."""
+            holders[:] = self._placement(key)
+            return len(holders) >= 3
+
+        wait_until(has_all, f"the key {key} had three members", 60)
+        return self.random.sample(holders, 3)
 
     def _offers(self):
         """What `recover` would do for each partition that waits."""

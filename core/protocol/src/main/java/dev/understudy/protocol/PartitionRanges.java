@@ -101,7 +101,16 @@ public record PartitionRanges(List<Run> runs) {
   }
 
   public boolean overlaps(PartitionRanges other) {
-    return other.size() < size() ? other.overlaps(this) : stream().anyMatch(other::contains);
+    for (int mine = 0, its = 0; mine < runs.size() && its < other.runs.size(); ) {
+      if (runs.get(mine).end() <= other.runs.get(its).first) {
+        mine++;
+      } else if (other.runs.get(its).end() <= runs.get(mine).first) {
+        its++;
+      } else {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Null if none of them passes. */

@@ -14,6 +14,7 @@ import dev.understudy.protocol.report.ReportMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -342,6 +343,61 @@ class RegroupingTest {
       awaitAllWhole(story);
       appendToAll(story, 3);
     }
+  }
+
+  /** The inspection waits for a paused node, and meanwhile the stream serves and is divided. */
+  @Test
+  void aDryRunOffersNothingOfALogThatHasEndedMeanwhile() {
+    try (Story story = story(60, 1, "fleet.nodes", 4)) {
+      List<Integer> members = story.config().nodes();
+      int other = 6 - members.stream().mapToInt(node -> node).sum();
+      members.forEach(node -> story.node(node).pause());
+      story.run(ofSeconds(10));
+      story.node(other).pause();
+      story.world.after(Duration.ofMillis(20), () -> members.forEach(n -> story.node(n).resume()));
+      story.world.after(Duration.ofMillis(3400), story.node(other)::resume);
+
+      OperatorMessage.Refused refusal =
+          new StoryOperator(story)
+              .ask(new OperatorMessage.Recover(0, 0), OperatorMessage.Refused.class);
+
+      assertTrue(refusal.toString().contains("has served again"), refusal.toString());
+      appendToAll(story, 1);
+    }
+  }
+
+  /** They are the lightest by their partitions, so their nodes hold no more than before. */
+  @Test
+  void dividingHotPartitionsOutCopiesNothing() {
+    Object[] settings = {
+      "settings.store",
+      "disk",
+      "fleet.nodes",
+      6,
+      "fleet.partitions",
+      1200,
+      "settings.streams",
+      12,
+      "settings.regroup",
+      2
+    };
+    try (Story story = Story.withoutEvents(1, settings)) {
+      List<Integer> holders = story.config().nodes();
+      List<Long> before = partitionsOnEachNode(story);
+      for (int step = 0; step < 3000; step++) {
+        IntStream.range(0, 30).forEach(unused -> story.client.send("unread", Story.USER));
+        story.run(Duration.ofMillis(10));
+      }
+      assertTrue(story.config().partitions().size() < 10, sizes(story).toString());
+      assertEquals(Set.copyOf(holders), Set.copyOf(story.config().nodes()));
+      assertEquals(before, partitionsOnEachNode(story));
+    }
+  }
+
+  private static List<Long> partitionsOnEachNode(Story story) {
+    return IntStream.range(0, story.nodes().size())
+        .mapToObj(node -> story.configs().filter(config -> config.names(node)).count())
+        .toList();
   }
 
   @Test

@@ -57,7 +57,7 @@ final class Balancer {
     IntPredicate isCalm = node -> calm.computeIfAbsent(node, this::isCalm);
     int limit = Math.min(MOST_MOVES, Math.max(64, fleet.views().size() / 4));
     // Repairs go to the emptiest nodes, and need the slots more.
-    boolean evenOut = !repairs.anyWaiting() && !regroupings.areUnderWay();
+    boolean evenOut = !repairs.anyWaiting();
     List<Move> moves =
         facts
             .state
@@ -79,6 +79,7 @@ final class Balancer {
   private boolean isMovable(int partition, Round round, IntPredicate isCalm) {
     return facts.state.isSettled(partition)
         && !round.drafts.containsKey(partition)
+        && !regroupings.isWishedOf(facts.state.config(partition).primary())
         && facts.state.config(partition).members().stream()
             .allMatch(member -> isCalm.test(member.node()));
   }

@@ -35,6 +35,9 @@ public final class Regroupings {
   /** For each parent and child. Ending or beginning one takes each member about a tenth of that. */
   private static final long PAUSE_NANOS = 3_000_000L;
 
+  /** The same for each of their partitions, in code that has not yet been compiled. */
+  private static final long PARTITION_PAUSE_NANOS = 30_000;
+
   /** Longer than a new stream takes to show its load, and so whether it is to merge again. */
   private static final long LULL_NANOS = 6_000_000_000L;
 
@@ -68,9 +71,12 @@ public final class Regroupings {
     shares = new Shares(facts, policy.streamsPerLoop());
   }
 
-  /**
-   * Whether the counts of streams are changing, so that evening them out would move data in vain.
-   */
+  /** Whether some of its streams are about to end, which a move would put off. */
+  boolean isWishedOf(Member primary) {
+    return byPrimary.containsKey(primary.node());
+  }
+
+  /** Whether the counts of streams are changing, so that evening those out would be in vain. */
   boolean areUnderWay() {
     return facts.agenda.now() < busyUntilNanos;
   }
@@ -181,7 +187,10 @@ public final class Regroupings {
   }
 
   private void pause(Turns turns, Shares.Wish last) {
-    long nanos = PAUSE_NANOS * (last.parents().size() + last.children().size());
+    long nanos =
+        PAUSE_NANOS * (last.parents().size() + last.children().size())
+            + PARTITION_PAUSE_NANOS
+                * last.parents().stream().mapToInt(ClusterState::partitionsIn).sum();
     turns.dueNanos = facts.agenda.now() + nanos;
     facts.agenda.after(nanos, facts.agenda::wake);
   }

@@ -1,12 +1,14 @@
 package dev.understudy.manager.placement;
 
-/** The counts that are near enough to even that nothing should move for them. */
+/** The weights that are near enough to even that nothing should move for them. */
 record Band(double mean, int low, int high) {
   private static final double TOLERANCE = 0.08;
 
-  static Band around(double mean) {
-    int low = (int) Math.min(Math.floor(mean), Math.ceil(mean * (1 - TOLERANCE)));
-    int high = (int) Math.max(Math.ceil(mean), Math.floor(mean * (1 + TOLERANCE)));
-    return new Band(mean, low, high);
+  /** Its ends are whole steps. */
+  static Band around(double mean, int step) {
+    double steps = mean / step;
+    int low = (int) Math.min(Math.floor(steps), Math.ceil(steps * (1 - TOLERANCE)));
+    int high = (int) Math.max(Math.ceil(steps), Math.floor(steps * (1 + TOLERANCE)));
+    return new Band(mean, low * step, high * step);
   }
 }

@@ -27,7 +27,7 @@ final class FirstPrimaries {
     this.holdings = holdings;
     this.plan = plan;
     List<Holder> up = holdings.nodes().stream().filter(Holder::isUp).toList();
-    band = Band.around(up.stream().mapToInt(node -> node.primaries).average().orElse(0));
+    band = Band.around(up.stream().mapToInt(node -> node.primaries).average().orElse(0), 1);
   }
 
   void balance() {

@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A node, with what it holds and leads. */
 final class Holder {
-  /** By the replica count at the last sorting, which lets many changes share one re-sort. */
+  /** By what it held at the last sorting, which lets many changes share one re-sort. */
   static final Comparator<Holder> EMPTIEST_FIRST =
-      Comparator.<Holder>comparingInt(holder -> holder.sortedReplicas)
+      Comparator.<Holder>comparingInt(holder -> holder.sortedHeld)
           .thenComparingInt(holder -> holder.scrambledId());
 
   static final Comparator<Holder> FITTEST_TO_LEAD_FIRST =
@@ -26,6 +26,9 @@ final class Holder {
   Use use = Use.DOWN;
   int replicas;
   int primaries;
+
+  /** The weight of its replicas, which dividing or merging them leaves as it is. */
+  int held;
 
   /** How many it led a moment ago, up to an even share. */
   int carried;
@@ -45,7 +48,7 @@ final class Holder {
   /** How much more its replicas have lately taken, and will again before the next merge. */
   long shrunkBytes;
 
-  int sortedReplicas;
+  int sortedHeld;
   boolean unsorted;
 
   Holder(int id) {

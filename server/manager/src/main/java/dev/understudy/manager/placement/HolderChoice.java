@@ -67,8 +67,9 @@ final class HolderChoice {
     Holder familiar = familiar(staying, fits);
     boolean close =
         familiar != null
-            && familiar.replicas < burden(stranger, staying) + (copysetWorth() + 1) / 2
-            && (familiar.replicas <= stranger.replicas || familiar.replicas < evenBand().high());
+            && familiar.held
+                < burden(stranger, staying) + (copysetWorth() + 1) / 2 * holdings.usualWeight()
+            && (familiar.held <= stranger.held || familiar.held < holdings.evenBand().high());
     return close ? familiar : stranger;
   }
 
@@ -78,7 +79,7 @@ final class HolderChoice {
     for (Copyset copyset : staying.isEmpty() ? List.<Copyset>of() : staying.get(0).copysets) {
       if (copyset.holders.containsAll(staying)) {
         for (Holder node : copyset.holders) {
-          if ((best == null || node.replicas < best.replicas) && fits.test(node)) {
+          if ((best == null || node.held < best.held) && fits.test(node)) {
             best = node;
           }
         }
@@ -93,7 +94,7 @@ final class HolderChoice {
     Holder best = null;
     int racksSeen = 0;
     for (Holder first : holdings.racks.emptiest()) {
-      if (best != null && (racksSeen >= SAMPLED_RACKS || first.replicas >= burden(best, staying))) {
+      if (best != null && (racksSeen >= SAMPLED_RACKS || first.held >= burden(best, staying))) {
         break;
       }
       if (Crowding.in(first.rack, staying) > mostCrowding) {
@@ -102,7 +103,7 @@ final class HolderChoice {
       racksSeen++;
       int seen = 0;
       for (Holder node : holdings.racks.around(first)) {
-        if (best != null && (++seen > SAMPLED_IN_RACK || node.replicas >= burden(best, staying))) {
+        if (best != null && (++seen > SAMPLED_IN_RACK || node.held >= burden(best, staying))) {
           break;
         }
         if ((best == null || burden(node, staying) < burden(best, staying)) && fits.test(node)) {
@@ -122,11 +123,7 @@ final class HolderChoice {
         !staying.isEmpty() && NodeIds.loop(node.id) != NodeIds.loop(staying.get(0).id);
     int extraCopysets =
         Math.max(0, node.copysets.size() - copysetsPerNode - 1) + (otherLoop ? 2 : 0);
-    return node.replicas + extraCopysets * copysetWorth() / 2;
-  }
-
-  private Band evenBand() {
-    return Band.around((double) holdings.partitions() * holdings.replicas / holdings.racks.nodes());
+    return node.held + extraCopysets * copysetWorth() / 2 * holdings.usualWeight();
   }
 
   private long copysetWorth() {

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Who holds and leads each partition, indexed by node and by copyset, in 16 bytes a partition. */
+/** Who holds and leads each partition, indexed by node and by copyset, in 20 bytes a partition. */
 final class Holdings {
   static final int END = -1;
 
@@ -31,9 +31,11 @@ final class Holdings {
   private final CrowdedCopysets sharingRacks = new CrowdedCopysets(Copyset::racks);
 
   private int partitions;
+  private long weight;
   private final Map<Integer, Double> loads = new HashMap<>();
   private @Nullable Copyset[] copysetOf = {};
   private int[] primaryOf = {};
+  private int[] weightOf = {};
   private int[] next = {};
   private int[] previous = {};
 
@@ -45,13 +47,21 @@ final class Holdings {
     makeRoom(numbers);
   }
 
+  private void makeRoomFor(int partition) {
+    if (partition >= copysetOf.length) {
+      makeRoom(partition + partition / 8 + 64);
+    }
+  }
+
   private void makeRoom(int numbers) {
     int before = copysetOf.length;
     copysetOf = Arrays.copyOf(copysetOf, numbers);
     primaryOf = Arrays.copyOf(primaryOf, numbers);
+    weightOf = Arrays.copyOf(weightOf, numbers);
     next = Arrays.copyOf(next, numbers);
     previous = Arrays.copyOf(previous, numbers);
     Arrays.fill(primaryOf, before, numbers, NodeIds.NONE);
+    Arrays.fill(weightOf, before, numbers, 1);
   }
 
   void remove(int partition) {
@@ -60,6 +70,7 @@ final class Holdings {
     unlink(partition, copyset(partition));
     copysetOf[partition] = null;
     partitions--;
+    weight -= weightOf[partition];
   }
 
   /** A node that was never described counts as down. */
@@ -135,11 +146,10 @@ final class Holdings {
 
   /** The ids must be sorted and distinct. */
   void setHolders(int partition, int[] ids) {
-    if (partition >= copysetOf.length) {
-      makeRoom(partition + partition / 8 + 64);
-    }
+    makeRoomFor(partition);
     Copyset old = copysetOf[partition];
     partitions += old == null ? 1 : 0;
+    weight += old == null ? weightOf[partition] : 0;
     if (old != null) {
       if (old.consistsOf(ids)) {
         return;
@@ -158,7 +168,7 @@ final class Holdings {
       previous[copyset.first] = partition;
     }
     copyset.first = partition;
-    count(copyset, 1);
+    count(partition, copyset, 1);
   }
 
   /** The partition after this one in its copyset, or {@link #END}. */
@@ -168,6 +178,32 @@ final class Holdings {
 
   int partitions() {
     return partitions;
+  }
+
+  /** It is 1 unless this comes before the holders. */
+  void setWeight(int partition, int itsWeight) {
+    makeRoomFor(partition);
+    if (copysetOf[partition] == null) {
+      weightOf[partition] = itsWeight;
+    }
+  }
+
+  int weight(int partition) {
+    return weightOf[partition];
+  }
+
+  /** That of a usual stream or partition, and so about the least that a move changes. */
+  int usualWeight() {
+    return (int) Math.max(1, weight / Math.max(1, partitions));
+  }
+
+  /** Around what each of so many nodes would hold of that weight. */
+  Band band(long total, int nodes) {
+    return Band.around((double) total / nodes, usualWeight());
+  }
+
+  Band evenBand() {
+    return band(weight * replicas, racks.nodes());
   }
 
   /** The copysets that share a zone or a rack although enough are up to span more. */
@@ -226,7 +262,7 @@ final class Holdings {
     if (next[partition] != END) {
       previous[next[partition]] = previous[partition];
     }
-    count(copyset, -1);
+    count(partition, copyset, -1);
     if (copyset.first == END) {
       copysets.remove(copyset.ids);
       copyset.holders.forEach(holder -> holder.copysets.remove(copyset));
@@ -234,9 +270,10 @@ final class Holdings {
     }
   }
 
-  private void count(Copyset copyset, int change) {
+  private void count(int partition, Copyset copyset, int change) {
     for (Holder holder : copyset.holders) {
       holder.replicas += change;
+      holder.held += change * weightOf[partition];
       racks.changed(holder);
     }
   }

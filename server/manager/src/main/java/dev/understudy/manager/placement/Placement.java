@@ -77,6 +77,11 @@ public final class Placement {
     holdings.setPrimary(partition, primary);
   }
 
+  /** Says what a stream counts for in evening out. It must come before its first holders. */
+  public void setWeight(int stream, int partitions) {
+    holdings.setWeight(stream, partitions);
+  }
+
   /** Forgets a stream or partition that has ended. */
   public void remove(int partition) {
     leavers.remove(partition);

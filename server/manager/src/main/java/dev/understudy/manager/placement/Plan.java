@@ -63,16 +63,15 @@ final class Plan {
   }
 
   /**
-   * Moves one of the copyset's partitions, if any may move that has no more than this load, and
-   * leaves the receiver within that fill.
+   * Moves one of the copyset's partitions, if any may move that is wanted, and leaves the receiver
+   * within that fill.
    */
-  boolean copy(Copyset copyset, Holder from, Holder to, double mostLoad, double mostFill) {
+  boolean copy(Copyset copyset, Holder from, Holder to, IntPredicate wanted, double mostFill) {
     if (!isLayout && to.crowding(copyset.holders) == Crowding.SAME_MACHINE) {
       return false; // Both would hold it until the copy is whole, and only one of them may.
     }
     IntPredicate fits = holdings.disks.fitting(copyset.holders, to, mostFill);
-    int partition =
-        firstMovable(copyset, each -> holdings.load(each) <= mostLoad && fits.test(each));
+    int partition = firstMovable(copyset, wanted.and(fits));
     if (partition != Holdings.END) {
       copy(partition, from, to);
     }

@@ -23,7 +23,7 @@ final class Racks {
   /** Does nothing for a node that is not up. */
   void add(Holder node) {
     if (node.isUp()) {
-      node.sortedReplicas = node.replicas;
+      node.sortedHeld = node.held;
       edit(node.rack, rack -> rack.add(node));
       nodes++;
       nodesByZone.merge(node.rack.zone(), 1, Integer::sum);
@@ -78,7 +78,7 @@ final class Racks {
   private void sort() {
     for (Holder node : unsorted) {
       node.unsorted = false;
-      if (node.sortedReplicas != node.replicas) {
+      if (node.sortedHeld != node.held) {
         remove(node);
         add(node);
       }

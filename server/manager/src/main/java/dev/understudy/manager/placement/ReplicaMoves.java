@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +55,7 @@ final class ReplicaMoves {
       Holder leaver =
           Collections.max(
               copyset.holders,
-              Comparator.comparingInt(crowding).thenComparingInt(node -> node.replicas));
+              Comparator.comparingInt(crowding).thenComparingInt(node -> node.held));
       boolean moved = true;
       while (moved) {
         moved = replace(copyset, leaver, crowding.applyAsInt(leaver) - 1);
@@ -70,13 +71,9 @@ final class ReplicaMoves {
     Band band = bandOfReceivers(stuck);
     for (boolean found = true; found && plan.isOpen(); ) {
       Holder empty =
-          first(
-              holdings.racks.emptiest(),
-              node -> node.replicas < band.low() && !stuck.contains(node));
+          first(holdings.racks.emptiest(), node -> node.held < band.low() && !stuck.contains(node));
       Holder full =
-          first(
-              holdings.racks.fullest(),
-              node -> node.replicas > band.high() && !stuck.contains(node));
+          first(holdings.racks.fullest(), node -> node.held > band.high() && !stuck.contains(node));
       if (empty != null) {
         if (!fillFromFamiliar(empty, band) && !fillFromFullest(empty, band)) {
           stuck.add(empty);
@@ -96,18 +93,18 @@ final class ReplicaMoves {
     long total =
         holdings.nodes().stream()
             .filter(node -> node.use != Use.DOWN)
-            .mapToLong(node -> node.replicas)
+            .mapToLong(node -> node.held)
             .sum();
     while (true) {
-      Band band = Band.around((double) total / (holdings.racks.nodes() - leftOut.size()));
+      Band band = holdings.band(total, holdings.racks.nodes() - leftOut.size());
       int before = leftOut.size();
       for (Holder node : holdings.nodes()) {
         if (node.isUp()
-            && node.replicas < band.low()
+            && node.held < band.low()
             && leftOut.size() + 1 < holdings.racks.nodes()
             && !takes(node)
             && leftOut.add(node)) {
-          total -= node.replicas;
+          total -= node.held;
         }
       }
       if (leftOut.size() == before) {
@@ -134,20 +131,21 @@ final class ReplicaMoves {
             mostCrowding,
             holdings.disks.usualBytes(),
             node -> !copyset.holders.contains(node));
-    return to != null && plan.copy(copyset, leaver, to, Double.MAX_VALUE, Disks.FULL);
+    return to != null && plan.copy(copyset, leaver, to, any -> true, Disks.FULL);
   }
 
   /** Takes a partition that then joins a copyset which the receiver is already in. */
   private boolean fillFromFamiliar(Holder to, Band band) {
-    int fullest = holdings.racks.fullest().iterator().next().replicas;
+    int fullest = holdings.racks.fullest().iterator().next().held;
+    int step = holdings.usualWeight();
     // A donor goes below the mean only when no other is far above it, or it would need a refill.
-    int floor = fullest > band.high() ? (int) Math.ceil(band.mean()) : band.low();
+    int floor = fullest > band.high() ? step * (int) Math.ceil(band.mean() / step) : band.low();
     for (Copyset own : to.copysets) {
       List<Holder> others = own.without(to);
       for (Copyset source : others.isEmpty() ? List.<Copyset>of() : others.get(0).copysets) {
         if (source.holders.size() == own.holders.size() && source.holders.containsAll(others)) {
           Holder from = first(source.holders, node -> !others.contains(node));
-          if (from != null && from.replicas > floor && tryCopy(source, from, to)) {
+          if (from != null && from.held > floor && tryCopy(source, from, to)) {
             return true;
           }
         }
@@ -160,8 +158,7 @@ final class ReplicaMoves {
     for (Holder fullest : holdings.racks.fullest()) {
       for (Holder from :
           holdings.racks.around(fullest).descendingSet().stream().limit(DONORS_PER_RACK).toList()) {
-        if (from.replicas - to.replicas >= 2
-            && (from.replicas > band.low() || sharePlace(from, to))) {
+        if (isFuller(from, to) && (from.held > band.low() || sharePlace(from, to))) {
           for (Copyset source : fewestStrangersFirst(from, to)) {
             if (tryCopy(source, from, to)) {
               return true;
@@ -203,11 +200,7 @@ final class ReplicaMoves {
 
   private boolean relieve(Holder from, Band band) {
     Predicate<Holder> hasRoom =
-        node ->
-            node.isUp()
-                && node.replicas < band.high()
-                && from.replicas - node.replicas >= 2
-                && takes(node);
+        node -> node.isUp() && node.held < band.high() && isFuller(from, node) && takes(node);
     for (Copyset source : from.copysets) {
       Holder to =
           choice.familiar(
@@ -223,7 +216,7 @@ final class ReplicaMoves {
               staying,
               from.mostCrowdingInItsPlace(staying),
               holdings.disks.usualBytes(),
-              node -> from.replicas - node.replicas >= 2 && takes(node));
+              node -> isFuller(from, node) && takes(node));
       if (to != null && tryCopy(source, from, to)) {
         return true;
       }
@@ -234,9 +227,15 @@ final class ReplicaMoves {
   /** Every move narrows a gap and adds no crowding, so balancing comes to an end. */
   private boolean tryCopy(Copyset source, Holder from, Holder to) {
     List<Holder> staying = source.without(from);
-    return from.replicas - to.replicas >= 2
+    IntPredicate narrows =
+        each -> holdings.load(each) <= heavyLoad && holdings.weight(each) < from.held - to.held;
+    return isFuller(from, to)
         && to.crowding(staying) <= from.mostCrowdingInItsPlace(staying)
         && plan.isHealthy(source)
-        && plan.copy(source, from, to, heavyLoad, Disks.ROOMY);
+        && plan.copy(source, from, to, narrows, Disks.ROOMY);
+  }
+
+  private boolean isFuller(Holder one, Holder other) {
+    return one.held - other.held >= 2 * holdings.usualWeight();
   }
 }

@@ -277,7 +277,7 @@ final class Recoveries {
                     "no answer came from %s, which is up and may hold more; repeat the command, or stop it"
                         .formatted(MachineNames.of(overdue, ", "))));
           } else if (accepted == 0) {
-            orders.afterFreshCommit(() -> offer(found, then));
+            orders.afterFreshCommit(() -> offer(found, refuse, then));
           } else {
             slices.filter(
                 found,
@@ -336,7 +336,15 @@ final class Recoveries {
     return List.copyOf(latest.values());
   }
 
-  private void offer(List<Inspection> found, ObjLongConsumer<List<Inspection>> then) {
+  private void offer(
+      List<Inspection> found, Consumer<Reply> refuse, ObjLongConsumer<List<Inspection>> then) {
+    for (Inspection each : found) {
+      // Only a stream that serves can end, and its nodes then call their copies unusable.
+      if (!state.hasConfig(each.config.partition())) {
+        refuse.accept(new Refused(ClusterState.nameOf(each.config) + " has served again"));
+        return;
+      }
+    }
     long version = state.version();
     slices.forEach(
         found,

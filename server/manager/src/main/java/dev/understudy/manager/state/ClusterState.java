@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The committed state and its indexes. Followers keep all of it, so they can lead at once. */
 public final class ClusterState {
+  private static final int MOST_NAMED_RUNS = 8;
+
   private static final int HISTORY_EVENTS = 5000;
   private static final int LEAST_SKIP = 2048;
   static final int INDEX_BITS = 40;
@@ -454,6 +456,12 @@ public final class ClusterState {
               .toArray();
     }
     int primary = config.successor() == NodeIds.NONE ? config.primary().node() : config.successor();
+    if (config.stream() != null) {
+      // The first streams differ by a partition at most, and were laid out as equals.
+      boolean isFirst = config.partition() < plan().firstNumber() + plan().streams();
+      int weight = isFirst ? plan().partitions() / plan().streams() : partitionsIn(config);
+      placement().setWeight(config.partition(), weight);
+    }
     placement()
         .setPartition(
             config.partition(), contains(holders, primary) ? primary : NodeIds.NONE, holders);
@@ -550,9 +558,15 @@ public final class ClusterState {
   }
 
   public static String nameOf(Config config) {
-    return config.stream() == null
-        ? "partition " + config.partition()
-        : "stream %d (partitions %s)".formatted(config.partition(), config.partitions());
+    if (config.stream() == null) {
+      return "partition " + config.partition();
+    }
+    // One that was gathered may have thousands of runs.
+    PartitionRanges all = config.partitions();
+    return all.runs().size() <= MOST_NAMED_RUNS
+        ? "stream %d (partitions %s)".formatted(config.partition(), all)
+        : "stream %d (%d partitions between %d and %d)"
+            .formatted(config.partition(), all.size(), all.first(), all.at(all.size() - 1));
   }
 
   /** The partition's own configuration, or its stream's. It also takes a stream's number. */

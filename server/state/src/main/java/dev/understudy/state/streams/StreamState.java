@@ -120,7 +120,7 @@ public final class StreamState implements ShardedState {
     if (!state.isClosed() && state.stop() != null) {
       flawed.add(state.partition);
     }
-    if (stopOf(state.partition) != null) {
+    if (flawed.contains(state.partition) || behind.contains(state.partition)) {
       reviewHealth();
     }
   }
