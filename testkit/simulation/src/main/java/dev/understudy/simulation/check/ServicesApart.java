@@ -28,11 +28,10 @@ public final class ServicesApart {
   }
 
   void onFirstApplied(int partition, Entry entry) {
-    byte[] call =
-        entry.write() == null || entry.effect() == null ? null : SystemCommand.callOf(entry);
-    if (call == null
-        || entry.effect().kind() != Effect.Kind.RAN
-        || schema.unknownIn(call) != null) {
+    Effect effect = entry.effect();
+    boolean hasRun = entry.write() != null && effect != null && effect.kind() == Effect.Kind.RAN;
+    byte[] call = hasRun ? SystemCommand.callOf(entry) : null;
+    if (call == null || schema.unknownIn(call) != null) {
       return;
     }
     Signature method = schema.methodOf(call);
