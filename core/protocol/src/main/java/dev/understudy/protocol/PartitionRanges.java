@@ -27,15 +27,8 @@ public record PartitionRanges(List<Run> runs) {
   }
 
   public PartitionRanges {
-    runs = List.copyOf(runs);
-    boolean isSound = !runs.isEmpty();
-    Run last = new Run(-1, 0, 0);
-    for (Run run : runs) {
-      isSound &= run.first > last.end() && run.count > 0 && run.end() <= Integer.MAX_VALUE;
-      isSound &= run.before == last.before + last.count;
-      last = run;
-    }
-    if (!isSound) {
+    runs = Strides.of(runs);
+    if (runs.isEmpty()) {
       throw new IllegalArgumentException("no set of partitions has the runs " + runs);
     }
   }
@@ -58,8 +51,11 @@ public record PartitionRanges(List<Run> runs) {
   }
 
   public int size() {
-    Run last = runs.get(runs.size() - 1);
-    return last.before + last.count;
+    return strides().partitions();
+  }
+
+  Strides strides() {
+    return (Strides) runs;
   }
 
   public int first() {
@@ -72,32 +68,12 @@ public record PartitionRanges(List<Run> runs) {
 
   /** How many of the set come before that partition, or -1 if it is not in the set. */
   public int indexOf(int partition) {
-    for (int low = 0, high = runs.size() - 1; low <= high; ) {
-      int middle = (low + high) >>> 1;
-      Run run = runs.get(middle);
-      if (partition < run.first) {
-        high = middle - 1;
-      } else if (partition >= run.end()) {
-        low = middle + 1;
-      } else {
-        return run.before + partition - run.first;
-      }
-    }
-    return -1;
+    return strides().placeOf(partition);
   }
 
   /** The partition before which so many of the set come. */
   public int at(int index) {
-    int low = 0;
-    for (int high = runs.size() - 1; low < high; ) {
-      int middle = (low + high + 1) >>> 1;
-      if (runs.get(middle).before <= index) {
-        low = middle;
-      } else {
-        high = middle - 1;
-      }
-    }
-    return runs.get(low).first + index - runs.get(low).before;
+    return strides().partitionAt(index);
   }
 
   public boolean overlaps(PartitionRanges other) {

@@ -44,38 +44,21 @@ final class StreamCodec implements Codec<Config.OfStream> {
   }
 
   private static void put(PartitionRanges partitions, Encoder out) {
-    List<PartitionRanges.Run> runs = partitions.runs();
-    for (int from = 0, to = 1; from < runs.size(); to++) {
-      int count = runs.get(from).count();
-      if (to == runs.size() || runs.get(to).count() != count || gap(runs, to) != gap(runs, from)) {
-        out.putVar(to - from).putVar(gap(runs, from)).putVar(count);
-        from = to;
-      }
+    for (Strides.Stride stride : partitions.strides().strides) {
+      out.putVar(stride.times()).putVar(stride.gap()).putVar(stride.count());
     }
     out.putVar(0);
   }
 
-  private static int gap(List<PartitionRanges.Run> runs, int at) {
-    int end = at == 0 ? 0 : runs.get(at - 1).first() + runs.get(at - 1).count();
-    return runs.get(at).first() - end;
-  }
-
   private static PartitionRanges ranges(Decoder in) {
-    List<PartitionRanges.Run> runs = new ArrayList<>();
-    long end = 0;
-    int before = 0;
-    for (int alike = in.getVarInt(); alike > 0; alike = in.getVarInt()) {
-      long gap = in.getVarInt();
-      int count = in.getVarInt();
-      if (count == 0 || end + alike * (gap + count) > Partitioning.MAX_PARTITIONS) {
+    Strides.Builder runs = new Strides.Builder();
+    for (int times = in.getVarInt(); times > 0; times = in.getVarInt()) {
+      if (!runs.add(times, in.getVarInt(), in.getVarInt(), Partitioning.MAX_PARTITIONS)) {
         throw new MalformedException("a stream has partitions that no cluster has");
-      }
-      for (; alike > 0; alike--, before += count, end += gap + count) {
-        runs.add(new PartitionRanges.Run((int) (end + gap), count, before));
       }
     }
     try {
-      return new PartitionRanges(runs);
+      return new PartitionRanges(runs.build());
     } catch (IllegalArgumentException unsound) {
       throw new MalformedException(String.valueOf(unsound.getMessage()));
     }
