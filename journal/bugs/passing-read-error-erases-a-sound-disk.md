@@ -10,4 +10,4 @@
 
 **Test.** `BadSectorTest.aNodeGivesNothingUpForAnEndThatItCannotRead`, and the two scripts.
 
-**Cost.** Such a node needs an operator again.
+**Cost.** Such a node needed an operator again, until a [narrower fix](unreadable-end-of-the-log.md) that keeps the store and the rest of the log.

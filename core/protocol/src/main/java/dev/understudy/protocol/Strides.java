@@ -1,12 +1,12 @@
 package dev.understudy.protocol;
 
-import org.jspecify.annotations.Nullable;
 import dev.understudy.protocol.PartitionRanges.Run;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The runs of a set of partitions. Equal runs at equal distances take the room of one, as they do
@@ -35,14 +35,22 @@ final class Strides extends AbstractList<Run> {
 
     /** Returns false if the runs would be empty, touch, or reach beyond the limit. */
     boolean add(int times, long gap, int count, int limit) {
-      if (count <= 0 || gap < (runs == 0 && times == 1 ? 0 : 1) || gap + count > (limit - end) / times) {
+      if (count <= 0
+          || gap < (runs == 0 && times == 1 ? 0 : 1)
+          || gap + count > (limit - end) / times) {
         return false;
       }
       Stride last = strides.isEmpty() ? null : strides.get(strides.size() - 1);
       if (last != null && last.gap == gap && last.count == count) {
         strides.set(
             strides.size() - 1,
-            new Stride(last.times + times, last.gap, count, last.start, last.runsBefore, last.partitionsBefore));
+            new Stride(
+                last.times + times,
+                last.gap,
+                count,
+                last.start,
+                last.runsBefore,
+                last.partitionsBefore));
       } else {
         strides.add(new Stride(times, (int) gap, count, (int) end, runs, partitions));
       }
@@ -92,7 +100,10 @@ final class Strides extends AbstractList<Run> {
   public Run get(int index) {
     Stride in = lastWith(Stride::runsBefore, Objects.checkIndex(index, size()));
     int earlier = index - in.runsBefore;
-    return new Run(in.start + earlier * in.period() + in.gap, in.count, in.partitionsBefore + earlier * in.count);
+    return new Run(
+        in.start + earlier * in.period() + in.gap,
+        in.count,
+        in.partitionsBefore + earlier * in.count);
   }
 
   /** As {@link PartitionRanges#indexOf}. */

@@ -240,7 +240,7 @@ final class EntryReader {
           endReading();
           mendSuspects();
         };
-    new SegmentWalk(log.env, suspect.name(), suspect.usedBytes, scan, goOn).start();
+    new SegmentWalk(log.env, suspect.name(), suspect.usedBytes, Long.MAX_VALUE, scan, goOn).start();
   }
 
   private void answer(Job job) {

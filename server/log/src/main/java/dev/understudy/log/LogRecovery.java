@@ -6,6 +6,8 @@ import dev.understudy.env.Environment;
 import dev.understudy.protocol.NodeIds;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +17,12 @@ final class LogRecovery {
 
   private final Environment env;
   private final int node;
+  private final UnreadableEnd unreadableEnd;
   private final Consumer<Outcome> then;
+
+  /** By file, from where on the log's end is left unread, once that has been allowed. */
+  private final Map<String, Long> givenUp = new TreeMap<>();
+
   private final TreeMap<String, Long> files;
   private final ArrayDeque<String> unread = new ArrayDeque<>();
   private @Nullable IdentityFile identity;
@@ -25,6 +32,7 @@ final class LogRecovery {
    * What was found.
    *
    * @param lostUnknown whether synced changes may be lost that cannot be traced to partitions
+   * @param hasGivenUpEnd whether it is as an image of this disk from before its last writes
    * @param lastNumber no segment has had a higher number
    * @param hasIdentity whether the identity file is there and intact
    * @param isSealSound whether the seal, if there is one, is intact and true of this disk
@@ -34,11 +42,13 @@ final class LogRecovery {
       long cluster,
       long epoch,
       boolean lostUnknown,
+      boolean hasGivenUpEnd,
       int lastNumber,
       boolean hasIdentity,
       boolean isSealSound) {}
 
-  LogRecovery(Environment env, int node, Consumer<Outcome> then) {
+  LogRecovery(Environment env, int node, UnreadableEnd unreadableEnd, Consumer<Outcome> then) {
+    this.unreadableEnd = unreadableEnd;
     this.env = env;
     this.node = node;
     this.then = then;
@@ -96,7 +106,14 @@ final class LogRecovery {
       Seal.read(env, files.containsKey(Seal.FILE), seal -> finish(scan, seal));
       return;
     }
-    new SegmentWalk(env, name, files.getOrDefault(name, 0L), scan, () -> readNext(scan)).start();
+    new SegmentWalk(
+            env,
+            name,
+            files.getOrDefault(name, 0L),
+            givenUp.getOrDefault(name, Long.MAX_VALUE),
+            scan,
+            () -> readNext(scan))
+        .start();
   }
 
   /**
@@ -133,7 +150,14 @@ final class LogRecovery {
     boolean reachesSeal =
         seal.isReachedBy(manifest == null ? 0 : manifest.self().disk(), scan.position);
     boolean lostEnd = scan.lastSegment < promised || !reachesSeal || (damaged && scan.wholeBadTail);
-    boolean lostUnknown = formatted && (scan.lostTrack || lostEnd);
+    boolean lostUnknown = formatted && (scan.lostTrack || (lostEnd && givenUp.isEmpty()));
+    if (lostUnknown && !givenUp.isEmpty()) {
+      env.halt(
+          "cannot read "
+              + givenUp.keySet()
+              + " in the data directory, and too little of the log is left");
+      return;
+    }
     // A failed read shows nothing about what is stored, so it must not count as a loss.
     IOException sealFailure = seal.unknownFor();
     if (sealFailure != null) {
@@ -146,7 +170,7 @@ final class LogRecovery {
     }
     for (SegmentLoad.Unread place : scan.failedReads) {
       if (identity == null || lostUnknown || !isDispensable(place, scan)) {
-        halt(place.file(), place.cause());
+        onEndUnread(scan, place);
         return;
       }
     }
@@ -171,9 +195,57 @@ final class LogRecovery {
             cluster,
             epoch,
             lostUnknown,
+            !givenUp.isEmpty(),
             Math.max(promised, lastFile),
             identity != null,
             !seal.exists || (!lostUnknown && reachesSeal && seal.isWhole())));
+  }
+
+  /**
+   * Without its end, the disk is an old image of itself, which peers repair. But an error that will
+   * pass looks like one that will not, so that step is taken only where no write can be lost by it.
+   */
+  private void onEndUnread(Scan scan, SegmentLoad.Unread needed) {
+    List<SegmentLoad.Unread> end =
+        scan.failedReads.stream()
+            .filter(
+                place ->
+                    Segment.numberOf(place.file()) >= scan.lastSegment
+                        && !isDispensable(place, scan))
+            .toList();
+    IdentityFile known = identity;
+    if (known == null
+        || known.cluster() == 0
+        || scan.manifest == null
+        || end.isEmpty()
+        || !givenUp.isEmpty()) {
+      halt(needed.file(), needed.cause());
+      return;
+    }
+    Runnable scanAgain =
+        () -> {
+          queueSegments();
+          readNext(new Scan(known.salt()));
+        };
+    Runnable giveUp =
+        () -> {
+          env.reached("log: an end that cannot be read is given up");
+          end.forEach(place -> givenUp.put(place.file(), place.offset()));
+          env.log(
+              Environment.Level.ALARM,
+              "the log's end cannot be read, in '%s' (%s). Other nodes have those writes, so it goes on without them"
+                  .formatted(end.get(0).file(), end.get(0).cause().getMessage()));
+          scanAgain.run();
+        };
+    unreadableEnd.askIfSpare(
+        known.cluster(),
+        isSpare -> {
+          if (isSpare) {
+            end.get(0).readAgain(env, scanAgain, giveUp);
+          } else {
+            halt(needed.file(), needed.cause());
+          }
+        });
   }
 
   private boolean isOurs(int owner) {

@@ -24,7 +24,7 @@ final class SegmentLoad {
   private final Set<Long> badBlocks = new HashSet<>();
   private DiskFile file;
   private long length;
-  private long givenUpFrom = Long.MAX_VALUE;
+  private long givenUpFrom;
   private long blankFrom;
   private int stepBytes = READ_BYTES;
   private @Nullable Unread unread;
@@ -32,9 +32,17 @@ final class SegmentLoad {
   private long start;
 
   /** The first place in a segment that could not be read, and where the last one ends. */
-  record Unread(String file, long offset, long end, IOException cause) {}
+  record Unread(String file, long offset, long end, IOException cause) {
+    void readAgain(Environment env, Runnable ifRead, Runnable ifNot) {
+      DiskFile opened = env.disk().open(file, Disk.Lane.READ);
+      opened.read(offset, BLOCK_BYTES, bytes -> ifRead.run(), failure -> ifNot.run());
+      opened.close();
+    }
+  }
 
-  SegmentLoad(Environment env, String name, long length) {
+  /** All from that position on is left unread too. */
+  SegmentLoad(Environment env, String name, long length, long givenUpFrom) {
+    this.givenUpFrom = givenUpFrom;
     this.env = env;
     this.name = name;
     this.length = length;
@@ -102,7 +110,8 @@ final class SegmentLoad {
       then.run();
       return;
     }
-    int wanted = (int) Math.min(stepBytes - position % BLOCK_BYTES, end() - position);
+    int wanted =
+        (int) Math.min(stepBytes - position % BLOCK_BYTES, Math.min(end(), givenUpFrom) - position);
     if (badBlocks.contains(position / BLOCK_BYTES)) {
       fillFrom(position + wanted, then);
       return;

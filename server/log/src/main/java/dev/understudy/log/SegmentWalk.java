@@ -18,6 +18,7 @@ final class SegmentWalk {
   private final SegmentLoad file;
   private final Segment segment;
   private final Runnable done;
+  private final boolean isGivenUp;
 
   /** Whether this is a recycled file that no batch has been written to yet. */
   private boolean startsAnEarlierSegment;
@@ -25,11 +26,13 @@ final class SegmentWalk {
   /** The last place at which a batch was due and none could be mended. */
   private long unmendedAt = -1;
 
-  SegmentWalk(Environment env, String name, long length, Scan scan, Runnable done) {
+  SegmentWalk(
+      Environment env, String name, long length, long givenUpFrom, Scan scan, Runnable done) {
     this.env = env;
     this.scan = scan;
     this.done = done;
-    file = new SegmentLoad(env, name, length);
+    file = new SegmentLoad(env, name, length, givenUpFrom);
+    isGivenUp = givenUpFrom < length;
     segment = scan.addSegment(Segment.numberOf(name));
   }
 
@@ -139,6 +142,8 @@ final class SegmentWalk {
   }
 
   private void end(Scan.Tail tail) {
+    // A file with a bad sector is not used again.
+    segment.failed |= isGivenUp;
     scan.onSegmentEnd(segment, file.length(), tail, file.unread());
     file.close();
     done.run();

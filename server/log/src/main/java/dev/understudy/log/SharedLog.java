@@ -56,6 +56,7 @@ public final class SharedLog implements NodeLog {
   private final Member self;
   private final List<Mark> earlierBoots;
   private final boolean lostUnknown;
+  private final boolean hasGivenUpEnd;
   private final boolean foundIdentity;
   final long salt;
 
@@ -72,9 +73,21 @@ public final class SharedLog implements NodeLog {
    */
   public static void open(
       Environment env, int node, LogSettings settings, Observer observer, Consumer<NodeLog> ready) {
+    open(env, node, settings, observer, UnreadableEnd.NEVER_GIVEN_UP, ready);
+  }
+
+  /** The same for a log that may be allowed to go on without an end that it cannot read. */
+  public static void open(
+      Environment env,
+      int node,
+      LogSettings settings,
+      Observer observer,
+      UnreadableEnd end,
+      Consumer<NodeLog> ready) {
     new LogRecovery(
             env,
             node,
+            end,
             found -> new SharedLog(env, node, settings, observer, found).boot(found, ready))
         .start();
   }
@@ -93,6 +106,7 @@ public final class SharedLog implements NodeLog {
     cluster = found.cluster();
     epoch = found.epoch();
     lostUnknown = found.lostUnknown();
+    hasGivenUpEnd = found.hasGivenUpEnd();
     foundIdentity = found.hasIdentity();
 
     knownDamage = new Damage.Known(scan.damage);
@@ -424,7 +438,7 @@ public final class SharedLog implements NodeLog {
         });
     reportDamage(scan.sawNewDamage() && scan.failedReads.isEmpty());
     scan.failedReads.forEach(place -> new UnreadablePlace(this, place).schedule());
-    if (proofs.behind) {
+    if (proofs.behind && !hasGivenUpEnd) {
       env.log(Environment.Level.ALARM, OLD_IMAGE_ALARM);
     }
 
@@ -444,12 +458,13 @@ public final class SharedLog implements NodeLog {
         hasUnreadParts ? found.settleAroundUnread(sparePages) : found.settle(sparePages);
     if (found.damaged || found.note.length > 0 || !found.shape.isUntouched()) {
       // Nobody counts on a shelved log to be complete.
-      boolean damaged = (found.damaged || lostUnknown) && number < LoggedPartition.SHELF;
+      boolean damaged =
+          (found.damaged || lostUnknown || hasGivenUpEnd) && number < LoggedPartition.SHELF;
       LoggedPartition partition =
           new LoggedPartition(
               this, number, found.shape, sections, damaged, found.committedIndex(), found.note);
       partition.unreadIndex = found.unreadIndex;
-      partition.endBeforeDamage = lostUnknown ? null : found.endBeforeDamage;
+      partition.endBeforeDamage = lostUnknown || hasGivenUpEnd ? null : found.endBeforeDamage;
       add(partition);
     }
   }

@@ -1,8 +1,5 @@
 package dev.understudy.log;
 
-import dev.understudy.env.Disk;
-import dev.understudy.env.DiskFile;
-
 /**
  * Watches a place that could not be read at start-up, while a partition still needs it. Only a new
  * start can find the entries there, and no peer may have a state to take instead.
@@ -29,9 +26,7 @@ final class UnreadablePlace {
   private void read() {
     // While it is needed no segment is dropped, so the file is still there.
     if (isNeeded()) {
-      DiskFile file = log.env.disk().open(place.file(), Disk.Lane.READ);
-      file.read(place.offset(), SegmentLoad.BLOCK_BYTES, bytes -> onRead(), failure -> schedule());
-      file.close();
+      place.readAgain(log.env, this::onRead, this::schedule);
     }
   }
 

@@ -4,11 +4,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.Member;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A read that fails shows nothing about what is stored. */
 class FailedReadsTest {
@@ -147,13 +148,47 @@ class FailedReadsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "without its newest segment, a node cannot know what it has acknowledged",
-      with = "but was: <cannot read 'log-")
   void aNodeStartsThoughItsNewestSegmentCannotBeRead() {
+    host.log().join(99, 0, () -> {});
+    host.settle();
     List<String> segments = host.segments();
     host.machine.kill();
     host.drive.failSector(segments.get(segments.size() - 1), 0);
+    assertTrue(String.valueOf(host.tryOpening(Host.NODE)).startsWith("cannot read 'log-"));
+
+    host.isSpare = true;
     assertEquals(null, host.tryOpening(Host.NODE));
+
+    assertTrue(host.partition(1).isDamaged());
+    assertEquals(200, host.verify(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void whatItLogsAfterGivingUpItsEndOutlastsTheNextStart(boolean errorPasses) {
+    Host large = new Host(1, new LogSettings(256 << 10, 1 << 20, 1 << 20, 1 << 20, 0)).open();
+    large.log().join(99, 0, () -> {});
+    for (int batch = 0; batch < 20; batch++) {
+      large.append(1, 10);
+      large.sync();
+    }
+    long disk = large.log().self().disk();
+    large.machine.kill();
+    large.drive.failSector(large.segments().get(0), large.partition(1).endPlace() - 1);
+    large.isSpare = true;
+
+    long left = large.open().partition(1).lastIndex();
+    assertTrue(left > 0 && left < 200, left + " entries");
+    large.partition(1).append(Host.entry(1, left + 1, 2));
+    large.settle();
+    large.machine.powerLoss();
+    large.isSpare = false;
+    if (errorPasses) {
+      large.drive.heal();
+    }
+
+    assertEquals(disk, large.open().log().self().disk());
+    assertEquals(left + 1, large.verify(1));
+    assertEquals(2, large.partition(1).termAt(left + 1));
   }
 }

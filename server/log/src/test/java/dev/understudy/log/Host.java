@@ -31,6 +31,7 @@ final class Host implements NodeLog.Listener, Observer {
   final List<Integer> durable = new ArrayList<>();
   final List<Integer> damaged = new ArrayList<>();
   final Map<Integer, Long> logged = new TreeMap<>();
+  boolean isSpare;
   private final LogSettings settings;
   private @Nullable NodeLog log;
 
@@ -66,6 +67,7 @@ final class Host implements NodeLog.Listener, Observer {
                 node,
                 settings,
                 this,
+                (cluster, answer) -> answer.accept(isSpare),
                 opened -> {
                   log = opened;
                   opened.listen(this);

@@ -248,6 +248,8 @@ final class Leadership implements NodeLinks.Listener {
       planner.register(link, form);
     } else if (message instanceof ReportMessage.Starting starting) {
       planner.onStarting(starting.node());
+    } else if (message instanceof ReportMessage.AskIfSpare question) {
+      planner.ifSpare(question.node(), () -> link.send(new ReportMessage.Spare()));
     } else if (message instanceof ReportMessage.Ping) {
       pusher.greet(link);
     } else if (view == null && message instanceof ReportMessage.Report) {

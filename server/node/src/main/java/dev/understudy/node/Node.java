@@ -4,6 +4,7 @@ import dev.understudy.conversion.Converter;
 import dev.understudy.env.Environment;
 import dev.understudy.log.NodeLog;
 import dev.understudy.log.SharedLog;
+import dev.understudy.log.UnreadableEnd;
 import dev.understudy.node.balance.PrimaryBalancer;
 import dev.understudy.node.calls.CallMeter;
 import dev.understudy.node.calls.Calls;
@@ -22,6 +23,7 @@ import dev.understudy.node.replica.due.DueQueue;
 import dev.understudy.node.replica.protocol.Replica;
 import dev.understudy.node.session.ManagerSession;
 import dev.understudy.node.session.Managers;
+import dev.understudy.node.session.SpareQuestion;
 import dev.understudy.node.session.StartCheck;
 import dev.understudy.node.session.StartNotice;
 import dev.understudy.node.session.StoredLevel;
@@ -105,6 +107,9 @@ public final class Node {
         options.node(),
         options.log(),
         observer,
+        level.isAtLeast(Levels.THIRD)
+            ? SpareQuestion.of(env, options.node(), options.managers())
+            : UnreadableEnd.NEVER_GIVEN_UP,
         log -> {
           openLog = log;
           log.partitions().forEach(each -> Replica.keepEntriesForOthers(log.partition(each)));

@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a node cannot read it takes from a peer, and gives nothing up before that. */
 class BadSectorTest {
+  private static final String GIVES_UP = "so it goes on without them";
   private static final List<Integer> NODES = List.of(0, 1, 2);
 
   private enum Place {
@@ -173,6 +174,40 @@ class BadSectorTest {
         }
       }
       story.start(node);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"memory", "disk"})
+  void besideTwoSoundCopiesItGoesOnWithoutItsEndAndTakesNoCopy(String store) {
+    try (Story story = new Story(1, "settings.store", store)) {
+      IntStream.range(0, 20).forEach(i -> story.client.append(i + "x".repeat(1000)));
+      story.client.append("the last");
+      List<String> saved = story.client.bodies();
+      restartWithAnUnreadEnd(story, List.of(0));
+
+      story.awaitEvent(logged(Level.ALARM, GIVES_UP));
+      story.run(ofSeconds(2));
+      story.awaitWhole(3);
+
+      assertEquals(0, story.count(Seen.copyReceived()));
+      List.of(1, 2).forEach(node -> story.stop(node, Machine::kill));
+      assertEquals(saved, story.client.bodies());
+    }
+  }
+
+  @Test
+  void itKeepsItsEndWhileOnlyOneOtherHasThoseWrites() {
+    try (Story story = new Story(1)) {
+      IntStream.range(0, 20).forEach(i -> story.client.append(i + "x".repeat(1000)));
+      story.client.append("the last");
+      story.stop(1, Machine::kill);
+      restartWithAnUnreadEnd(story, List.of(0));
+      story.client.append("beside a log keeper");
+
+      story.run(ofSeconds(30));
+
+      assertEquals(0, story.count(logged(Level.ALARM, GIVES_UP)));
     }
   }
 

@@ -290,6 +290,17 @@ public sealed interface ReportMessage {
    */
   record Expendable(long askedNanos, List<Integer> partitions) implements ReportMessage {}
 
+  /** From a node that cannot read the end of its log. It is sent from the third feature level. */
+  record AskIfSpare(int node) implements ReportMessage, Restricted {
+    @Override
+    public boolean mayComeFrom(Identity sender) {
+      return new Starting(node).mayComeFrom(sender);
+    }
+  }
+
+  /** Each partition that names it has two copies on other machines, heard since the question. */
+  record Spare() implements ReportMessage {}
+
   /** From a node that is slow to open its disk. It lapses unless it is repeated. */
   record Starting(int node) implements ReportMessage, Restricted {
     public static final long LAPSE_NANOS = 3_000_000_000L;
@@ -442,6 +453,8 @@ public sealed interface ReportMessage {
           .with(35, RebuildMessage.Memory.class)
           .with(36, RebuildMessage.Witnessed.class)
           .with(37, Starting.class)
+          .with(60, AskIfSpare.class)
+          .with(61, Spare.class)
           .with(38, Noted.class)
           .with(39, Survey.class)
           .with(70, AcceptClocks.class)

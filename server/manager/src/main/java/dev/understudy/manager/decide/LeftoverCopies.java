@@ -3,10 +3,12 @@ package dev.understudy.manager.decide;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.link.NodeLink;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Member;
 import dev.understudy.protocol.report.ReportMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Judges the copies that nodes hold of partitions that do not name them. Such a copy may go only
@@ -47,6 +49,52 @@ final class LeftoverCopies {
           }
         };
     facts.agenda.after(HEARING_NANOS, () -> submit.accept(answer));
+  }
+
+  /** Calls back if every partition goes on without what that node has acknowledged. */
+  void ifSpare(int node, Runnable then) {
+    if (!facts.state.isLaidOut() || facts.state.find(node) == null) {
+      return;
+    }
+    long sinceNanos = facts.agenda.now();
+    configs()
+        .filter(config -> config.names(node))
+        .forEach(config -> config.members().forEach(each -> facts.fleet.probe(facts.view(each))));
+    Consumer<Round> answer =
+        round -> {
+          if (round.drafts.isEmpty()
+              && configs().allMatch(config -> goesWithout(node, config, sinceNanos))) {
+            // Only a true leader can commit.
+            round.mustCommit = true;
+            round.afterCommit.add(then);
+          }
+        };
+    facts.agenda.after(HEARING_NANOS, () -> submit.accept(answer));
+  }
+
+  private Stream<Config> configs() {
+    return facts.state.placedConfigs().stream();
+  }
+
+  /**
+   * Members that have restarted, or a takeover that has not ended, may yet need it as a witness.
+   * And it may have the only writes of a history that the managers have forgotten.
+   */
+  private boolean goesWithout(int node, Config config, long sinceNanos) {
+    if (config.evidence().gaps().stream().anyMatch(gap -> !gap.waived().contains(node))) {
+      return false;
+    } else if (!config.names(node)) {
+      return true;
+    }
+    List<Member> heard =
+        config.members().stream()
+            .filter(each -> !each.isLogKeeper() && facts.view(each).life().equals(each))
+            .filter(each -> facts.fleet.wasHeardSince(facts.view(each), sinceNanos))
+            .toList();
+    return config.member(node) == null
+        && !holds.isHeld(config.partition())
+        && config.evidence().floor().term() == config.term()
+        && Config.areTwoCopies(heard, config.filling());
   }
 
   private List<Integer> judge(

@@ -207,6 +207,11 @@ public final class Planner {
     }
   }
 
+  /** Calls back if no partition needs the last writes in that node's log. */
+  public void ifSpare(int node, Runnable then) {
+    leftoverCopies.ifSpare(node, then);
+  }
+
   public void onStarting(int node) {
     startingMachines.onStarting(node);
   }

@@ -34,6 +34,10 @@ public final class StoredLevel {
         });
   }
 
+  public boolean isAtLeast(int wanted) {
+    return level >= wanted;
+  }
+
   /** Puts what was read into force. */
   public void applyTo(Switchboard switchboard) {
     switchboard.enableLevel(level);
