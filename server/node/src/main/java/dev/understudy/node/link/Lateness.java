@@ -25,8 +25,7 @@ public final class Lateness {
   /** Equal nodes at their peak differ by less than this factor and the margin. */
   private static final double SLOW_FACTOR = 3;
 
-  /** One that is left out leads nothing, so it has recovered only if it is about as quick. */
-  private static final double RECOVERED_FACTOR = 1.25;
+  private static final double RECOVERED_FACTOR = 2;
 
   private double share;
   private boolean isHabit;
@@ -66,10 +65,7 @@ public final class Lateness {
     othersNanos += weight * ((otherNanos == 0 ? usualNanos : (double) otherNanos) - othersNanos);
     ackedNanos = nowNanos;
     double factor = isSlow ? RECOVERED_FACTOR : SLOW_FACTOR;
-    isSlow =
-        usualNanos
-            > factor * othersNanos
-                + (double) (quickestNanos + (isSlow ? MARGIN_NANOS / 2 : MARGIN_NANOS));
+    isSlow = usualNanos > factor * othersNanos + (double) (quickestNanos + MARGIN_NANOS);
   }
 
   /** Streams are late together, so each moment counts once. */

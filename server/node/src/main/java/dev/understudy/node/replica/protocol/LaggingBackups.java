@@ -28,10 +28,20 @@ public final class LaggingBackups {
     return false;
   }
 
-  /** Whether a learner would be left out again as soon as it had joined. */
+  /** Whether a learner would be left out again soon after it had joined. */
   public boolean wouldLag(Follower learner) {
-    return learner.ackTimer != null
-        && (!learner.ackTimer.isPrompt() || betterThan(learner) != null);
+    if (learner.ackTimer == null) {
+      return false;
+    }
+    for (Follower other : primary.followers) {
+      // A new primary may not have timed it yet, where the last one has.
+      if (other.role == Follower.Role.MEMBER
+          && !other.link.isLate()
+          && (learner.link.isLate() || other.link.findsLate(learner.link.peer()))) {
+        return true;
+      }
+    }
+    return !learner.ackTimer.isPrompt();
   }
 
   /**
@@ -61,9 +71,8 @@ public final class LaggingBackups {
           && (other.role == Follower.Role.MEMBER || mayComeIn(other))
           && isAWholeCopy(other)
           && other.ackTimer.isPrompt()
-          && !other.link.isLate()
           && !other.link.isLossy()
-          && (follower.link.isLate()
+          && ((follower.link.isLate() && !other.link.isLate())
               || follower.ackTimer.lateNanos() > other.link.lateness.tailNanos() + COST_NANOS)) {
         return other;
       }
