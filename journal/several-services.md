@@ -23,6 +23,8 @@ A `ServiceStore` both names the rows and tells `open` which class is wanted, so 
 
 - **Erasing one service's events.** Deleting them breaks the links by which other services' readers see gaps, so they are emptied in place. Watchers and consumer groups took each such row for a new event. And the push that says "erased" let a client believe that the key had no events, so a reader from the oldest would have waited behind others' events. A client now reads again.
 - **One group for two services' consumers.** Each would acknowledge the events that it passes over, and the other would never get them. An added service's groups therefore have its name in front.
+- **Reading past others' events** first chained a future for each page, which grew without bound on a key where only others emit. One request now goes on in place.
+- **An upgrade in the emulator** ended with an exception at the first message to a new method, since the model knew only the first version's.
 - **The model shares the code that names rows,** so it would agree with a node that mixed two services up. The rule `services` reads the log instead: no call changes a row of another service.
 
 ## What it costs

@@ -203,6 +203,7 @@ class SeveralServicesTest {
         assertEquals(2, points.add("ann", 2));
         assertEquals(2L, consumed.take());
       }
+      assertReadsPastOthers(cluster, mail);
     }
     assertGatewayShowsAll();
     Path lines =
@@ -250,6 +251,22 @@ class SeveralServicesTest {
         Run.compile(scratch, codeOn("unique-names.md")));
     assertEquals("true\nfalse\nnull\ntrue", Run.recipe("unique-names.md", scratch, address));
     assertEquals("1", on("call", "append", "ann", "hi").exits(0));
+  }
+
+  private void assertReadsPastOthers(Cluster cluster, RemoteEvents<Mail.Sent> mail)
+      throws Exception {
+    var waiting = mail.next("dan", Cursor.OLDEST);
+    Points points = cluster.service(Points.class).blocking();
+    for (int i = 0; i < 1500; i++) {
+      points.add("dan", 1);
+    }
+    assertEquals(List.of(), mail.read("dan", Cursor.OLDEST, 1).join());
+    on("call", "add", "dan", "one").exits(0);
+    on("call", "add", "dan", "two").exits(0);
+    Mail.Sent first = new Mail.Sent("You have ordered one");
+    assertEquals(first, waiting.join().get(0).value());
+    assertEquals(List.of(first), valuesOf(mail.read("dan", Cursor.OLDEST, 1).join()));
+    on("erase", "dan", "--yes").exits(0);
   }
 
   private void assertGatewayShowsAll() throws Exception {

@@ -156,12 +156,16 @@ public final class Connection implements AutoCloseable {
 
   /** Runs a task on the loop that will settle a future. That fails if it throws or cannot run. */
   void startFor(CompletableFuture<?> future, Runnable task) {
-    Errand errand = new Errand(future, task);
     if (env.inLoop() && !stopping) {
-      errand.run();
-      return;
+      new Errand(future, task).run();
+    } else {
+      startLaterFor(future, task);
     }
-    errands.add(errand);
+  }
+
+  /** The same, but never within the running task. */
+  void startLaterFor(CompletableFuture<?> future, Runnable task) {
+    errands.add(new Errand(future, task));
     env.execute(
         () -> {
           Errand next = stopping ? null : errands.poll();

@@ -88,10 +88,7 @@ public final class Feed<E> implements AutoCloseable {
     public void onEvents(List<StoredEvent> found, FeedCursor cursor) {
       served = this;
       if (events.decoder.passesOver(found)) {
-        events
-            .cluster
-            .environment()
-            .schedule(0, () -> events.cluster.startFor(future, () -> reader.next(this)));
+        events.cluster.startLaterFor(future, () -> reader.next(this));
         return;
       }
       events.decoder.settle(future, found, waits, decoded -> new Batch<>(decoded, cursor));

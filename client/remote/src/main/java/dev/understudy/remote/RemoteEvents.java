@@ -8,7 +8,6 @@ import dev.understudy.service.consumers.GroupCommand;
 import dev.understudy.service.consumers.GroupSettings;
 import dev.understudy.service.events.EventPage;
 import dev.understudy.service.events.EventQuery;
-import dev.understudy.service.events.StoredEvent;
 import dev.understudy.service.schema.Schema;
 import java.util.List;
 import java.util.Objects;
@@ -16,9 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +44,10 @@ public final class RemoteEvents<E> {
   /** The cursor behind all that the key has emitted so far. It is a read, and can time out. */
   public CompletableFuture<Cursor> now(String key) {
     return ask(
-        key, null, (watches, then) -> watches.read(key, null, 1, then), RemoteEvents::giveLatest);
+        key,
+        null,
+        (watches, none, then) -> watches.read(key, null, 1, then),
+        RemoteEvents::giveLatest);
   }
 
   /**
@@ -57,11 +57,13 @@ public final class RemoteEvents<E> {
    * @param limit from 1 to 1,000. Large events come in fewer at a time.
    */
   public CompletableFuture<List<Event<E>>> read(String key, Cursor after, int limit) {
+    // Once it has met only other services' events, many more may follow.
     return ask(
         key,
         after,
-        (watches, then) -> watches.read(key, after, limit, then),
-        givingEvents(false, behind -> read(key, behind, limit)));
+        (watches, from, then) ->
+            watches.read(key, from, after.equals(from) ? limit : EventQuery.MOST_EVENTS, then),
+        givingEvents(false, limit));
   }
 
   /** Waits for events behind a cursor, through any outage, until the future is cancelled. */
@@ -69,8 +71,9 @@ public final class RemoteEvents<E> {
     return ask(
         key,
         after,
-        (watches, then) -> watches.await(key, after, EventQuery.MOST_EVENTS, then),
-        givingEvents(true, behind -> next(key, behind)));
+        (watches, from, then) ->
+            watches.await(key, Objects.requireNonNull(from), EventQuery.MOST_EVENTS, then),
+        givingEvents(true, EventQuery.MOST_EVENTS));
   }
 
   /**
@@ -131,7 +134,7 @@ public final class RemoteEvents<E> {
     return ask(
         null,
         null,
-        (watches, then) -> watches.readFeed(partition, null, 1, then),
+        (watches, none, then) -> watches.readFeed(partition, null, 1, then),
         RemoteEvents::giveLatest);
   }
 
@@ -158,39 +161,78 @@ public final class RemoteEvents<E> {
     return new Feed<>(this, after, false);
   }
 
+  /** Starts a request for what follows a cursor. */
+  private interface Question {
+    Watches.Request start(Watches watches, @Nullable Cursor after, Watches.Reader then);
+  }
+
   private <R> CompletableFuture<R> ask(
       @Nullable String key,
       @Nullable Cursor after,
-      BiFunction<Watches, Watches.Reader, Watches.Request> start,
+      Question question,
       BiConsumer<EventPage, CompletableFuture<R>> settle) {
-    CompletableFuture<R> future = new CompletableFuture<>();
-    Watches.Reader reader =
-        new Watches.Reader() {
-          @Override
-          public void onPage(EventPage page) {
-            if (page.verdict() == EventPage.Verdict.HOLDS) {
-              settle.accept(page, future);
-            } else {
-              String cursor = "the cursor %s of '%.60s'".formatted(after, key);
-              future.completeExceptionally(new CursorException(cursor, page.verdict()));
-            }
-          }
-
-          @Override
-          public void onFailed(String reason) {
-            future.completeExceptionally(new CallFailedException(Outcome.REFUSED, reason, false));
-          }
-        };
+    Asking<R> asking = new Asking<>(key, after, question, settle);
     cluster.startFor(
-        future,
+        asking.future,
         () -> {
           if (key != null) {
             cluster.schema().requireUsualSpelling(key);
           }
-          Watches.Request request = start.apply(cluster.client().watches(), reader);
-          future.whenComplete((value, failure) -> cluster.runOnLoop(request::cancel));
+          asking.start();
+          asking.future.whenComplete((value, failure) -> cluster.runOnLoop(asking::cancel));
         });
-    return future;
+    return asking.future;
+  }
+
+  /** It asks on behind each page that has only other services' events. */
+  private final class Asking<R> implements Watches.Reader {
+    final CompletableFuture<R> future = new CompletableFuture<>();
+    private final @Nullable String key;
+    private final Question question;
+    private final BiConsumer<EventPage, CompletableFuture<R>> settle;
+    private @Nullable Cursor after;
+    private Watches.@Nullable Request request;
+
+    Asking(
+        @Nullable String key,
+        @Nullable Cursor after,
+        Question question,
+        BiConsumer<EventPage, CompletableFuture<R>> settle) {
+      this.key = key;
+      this.after = after;
+      this.question = question;
+      this.settle = settle;
+    }
+
+    void start() {
+      if (!future.isDone()) {
+        request = question.start(cluster.client().watches(), after, this);
+      }
+    }
+
+    void cancel() {
+      if (request != null) {
+        request.cancel();
+      }
+    }
+
+    @Override
+    public void onPage(EventPage page) {
+      if (page.verdict() != EventPage.Verdict.HOLDS) {
+        String cursor = "the cursor %s of '%.60s'".formatted(after, key);
+        future.completeExceptionally(new CursorException(cursor, page.verdict()));
+      } else if (decoder.passesOver(page.events())) {
+        after = page.events().get(page.events().size() - 1).cursor();
+        cluster.startLaterFor(future, this::start);
+      } else {
+        settle.accept(page, future);
+      }
+    }
+
+    @Override
+    public void onFailed(String reason) {
+      future.completeExceptionally(new CallFailedException(Outcome.REFUSED, reason, false));
+    }
   }
 
   private static void giveLatest(EventPage page, CompletableFuture<Cursor> future) {
@@ -198,24 +240,10 @@ public final class RemoteEvents<E> {
   }
 
   private BiConsumer<EventPage, CompletableFuture<List<Event<E>>>> givingEvents(
-      boolean waits, Function<Cursor, CompletableFuture<List<Event<E>>>> again) {
-    return (page, future) -> {
-      List<StoredEvent> found = page.events();
-      if (!decoder.passesOver(found)) {
-        decoder.settle(future, found, waits, Function.identity());
-        return;
-      }
-      CompletableFuture<List<Event<E>>> further = again.apply(found.get(found.size() - 1).cursor());
-      future.whenComplete((events, failure) -> further.cancel(false));
-      further.whenComplete(
-          (events, failure) -> {
-            if (failure == null) {
-              future.complete(events);
-            } else {
-              future.completeExceptionally(failure);
-            }
-          });
-    };
+      boolean waits, int limit) {
+    return (page, future) ->
+        decoder.settle(
+            future, page.events(), waits, own -> own.size() > limit ? own.subList(0, limit) : own);
   }
 
   private final class Watch {

@@ -24,7 +24,11 @@ public final class SharedCluster {
   public static final List<Class<?>> CLASSES =
       List.of(First.class, KeptRelay.class, StoredShelf.class);
 
-  private static final String COPY = "relayed ";
+  /**
+   * What has come back is passed on no further, or each message would cause more than one other.
+   */
+  private static final String COPY = SendingInbox.LAST_COPY + "a relay ";
+
   private static final int USERS = 8;
 
   private SharedCluster() {}
@@ -61,7 +65,7 @@ public final class SharedCluster {
     @Override
     public long append(String user, String body) {
       long id = inbox.append(user, body);
-      if (id % 4 == 2 && !body.startsWith(COPY)) {
+      if (id % 4 == 2 && !body.startsWith(SendingInbox.LAST_COPY)) {
         relays.send(relay -> relay.append("u" + Math.floorMod(user.hashCode(), USERS), body));
       }
       return id;
