@@ -51,10 +51,7 @@ public final class ColdInboxes {
 
   /** The cold users with an open call, which get no other. */
   private final Set<Integer> busy = ConcurrentHashMap.newKeySet();
-
-  // Two clients, or the cached calls would wait in the queues of the cold ones before any node.
-  private final Remote<Inbox> coldClient;
-  private final Remote<Inbox> cachedClient;
+  private final Remote<Inbox> client;
 
   /** Its calls follow each other, so each has one right answer. */
   private final class CachedInbox {
@@ -70,7 +67,7 @@ public final class ColdInboxes {
       long id = appends ? ++newest : newest;
       last =
           last.thenCompose(
-              any -> appends ? append(cachedClient, user, id) : list(cachedClient, user, id));
+              any -> appends ? append(user, id) : list(user, id));
       return last;
     }
   }
@@ -114,8 +111,7 @@ public final class ColdInboxes {
   }
 
   private ColdInboxes(String[] arguments) throws IOException {
-    coldClient = Cluster.connect(arguments[0]).service(Inbox.class);
-    cachedClient = Cluster.connect(arguments[0]).service(Inbox.class);
+    client = Cluster.connect(arguments[0]).service(Inbox.class);
     coldUsers = Integer.parseInt(arguments[1]);
     cached = IntStream.range(0, Integer.parseInt(arguments[2])).mapToObj(CachedInbox::new).toList();
     cachedRate = Integer.parseInt(arguments[3]);
@@ -155,7 +151,7 @@ public final class ColdInboxes {
   }
 
   private CompletableFuture<Boolean> fillFrom(String user, long id) {
-    return append(coldClient, user, id)
+    return append(user, id)
         .thenCompose(
             right ->
                 right && id < PAGE
@@ -175,6 +171,9 @@ public final class ColdInboxes {
       CachedInbox inbox = cached.get((int) (sent % cached.size()));
       cachedCalls.follow(inbox.call(ThreadLocalRandom.current().nextBoolean()), due, () -> {});
     }
+    while (System.nanoTime() < start + seconds * SECOND) {
+      LockSupport.parkNanos(SECOND / 200);
+    }
   }
 
   /** A user whose append has failed may or may not have it, and gets no further call. */
@@ -190,14 +189,14 @@ public final class ColdInboxes {
     if (ThreadLocalRandom.current().nextInt(100) < percentOfAppends) {
       appended.put(number, UNKNOWN);
       isRight =
-          append(coldClient, user, PAGE + before + 1)
+          append(user, PAGE + before + 1)
               .thenApply(
                   right -> {
                     appended.put(number, before + 1);
                     return right;
                   });
     } else {
-      isRight = list(coldClient, user, PAGE + before);
+      isRight = list(user, PAGE + before);
     }
     calls.follow(
         isRight,
@@ -217,12 +216,12 @@ public final class ColdInboxes {
     }
   }
 
-  private CompletableFuture<Boolean> append(Remote<Inbox> client, String user, long id) {
+  private CompletableFuture<Boolean> append(String user, long id) {
     String body = body(user, id);
     return client.async(inbox -> inbox.append(user, body)).thenApply(given -> given == id);
   }
 
-  private CompletableFuture<Boolean> list(Remote<Inbox> client, String user, long newest) {
+  private CompletableFuture<Boolean> list(String user, long newest) {
     return client
         .async(inbox -> inbox.list(user, PAGE))
         .thenApply(

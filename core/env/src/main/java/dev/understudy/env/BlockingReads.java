@@ -1,5 +1,6 @@
 package dev.understudy.env;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 
 /**
@@ -18,5 +19,13 @@ public interface BlockingReads {
    */
   default boolean areSlow() {
     return false;
+  }
+
+  /**
+   * Reads of the same files that always go to the device and leave the system's cache alone, or
+   * null if there are none.
+   */
+  default @Nullable BlockingReads direct() {
+    return null;
   }
 }

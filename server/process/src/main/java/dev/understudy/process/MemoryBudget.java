@@ -125,6 +125,7 @@ record MemoryBudget(long limitBytes, long heapBytes, int loops, int workers) {
     return state
         .withWriteBackBytes(Math.min(wantedBytes, workerHeapBytes / WRITE_BACK_SHARE))
         .withCacheBytes(cacheBytes())
+        .withPageCacheBytes((limitBytes - jvmBytes()) / loops - workers * cacheBytes())
         .withCalls(state.calls().within(workerHeapBytes))
         .withIdBytes(heapBytes / loops / ID_SHARE);
   }

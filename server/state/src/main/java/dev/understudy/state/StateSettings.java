@@ -17,6 +17,7 @@ import dev.understudy.state.copy.CopySettings;
  * @param cacheBytes what a worker may take outside the heap for blocks that it has read
  * @param loggedBy the version of the service that ran the calls in the first release's logs, or
  *     empty
+ * @param pageCacheBytes about how much of a loop's files the system can keep in memory
  */
 public record StateSettings(
     long ballastBytes,
@@ -26,7 +27,8 @@ public record StateSettings(
     long cacheBytes,
     CopySettings copy,
     CallLimits calls,
-    String loggedBy) {
+    String loggedBy,
+    long pageCacheBytes) {
   public static final StateSettings DEFAULTS =
       new StateSettings(
           0,
@@ -36,7 +38,8 @@ public record StateSettings(
           16 << 20,
           CopySettings.DEFAULTS,
           CallLimits.DEFAULTS,
-          Versions.name(Versions.UNNAMED));
+          Versions.name(Versions.UNNAMED),
+          Long.MAX_VALUE);
 
   private static final int LONGEST_WINDOW_MILLIS = 86_400_000;
 
@@ -51,27 +54,32 @@ public record StateSettings(
 
   public StateSettings withBallastBytes(long bytes) {
     return new StateSettings(
-        bytes, idWindowMillis, idBytes, writeBackBytes, cacheBytes, copy, calls, loggedBy);
+        bytes, idWindowMillis, idBytes, writeBackBytes, cacheBytes, copy, calls, loggedBy, pageCacheBytes);
   }
 
   public StateSettings withIdWindowMillis(int millis) {
     return new StateSettings(
-        ballastBytes, millis, idBytes, writeBackBytes, cacheBytes, copy, calls, loggedBy);
+        ballastBytes, millis, idBytes, writeBackBytes, cacheBytes, copy, calls, loggedBy, pageCacheBytes);
   }
 
   public StateSettings withIdBytes(long bytes) {
     return new StateSettings(
-        ballastBytes, idWindowMillis, bytes, writeBackBytes, cacheBytes, copy, calls, loggedBy);
+        ballastBytes, idWindowMillis, bytes, writeBackBytes, cacheBytes, copy, calls, loggedBy, pageCacheBytes);
   }
 
   public StateSettings withWriteBackBytes(long bytes) {
     return new StateSettings(
-        ballastBytes, idWindowMillis, idBytes, bytes, cacheBytes, copy, calls, loggedBy);
+        ballastBytes, idWindowMillis, idBytes, bytes, cacheBytes, copy, calls, loggedBy, pageCacheBytes);
   }
 
   public StateSettings withCacheBytes(long bytes) {
     return new StateSettings(
-        ballastBytes, idWindowMillis, idBytes, writeBackBytes, bytes, copy, calls, loggedBy);
+        ballastBytes, idWindowMillis, idBytes, writeBackBytes, bytes, copy, calls, loggedBy, pageCacheBytes);
+  }
+
+  public StateSettings withPageCacheBytes(long bytes) {
+    return new StateSettings(
+        ballastBytes, idWindowMillis, idBytes, writeBackBytes, cacheBytes, copy, calls, loggedBy, bytes);
   }
 
   public StateSettings withCopy(CopySettings settings) {
@@ -83,12 +91,12 @@ public record StateSettings(
         cacheBytes,
         settings,
         calls,
-        loggedBy);
+        loggedBy, pageCacheBytes);
   }
 
   public StateSettings withCalls(CallLimits limits) {
     return new StateSettings(
-        ballastBytes, idWindowMillis, idBytes, writeBackBytes, cacheBytes, copy, limits, loggedBy);
+        ballastBytes, idWindowMillis, idBytes, writeBackBytes, cacheBytes, copy, limits, loggedBy, pageCacheBytes);
   }
 
   public boolean wasLoggedBy(long version) {
@@ -97,6 +105,6 @@ public record StateSettings(
 
   public StateSettings withLoggedBy(String version) {
     return new StateSettings(
-        ballastBytes, idWindowMillis, idBytes, writeBackBytes, cacheBytes, copy, calls, version);
+        ballastBytes, idWindowMillis, idBytes, writeBackBytes, cacheBytes, copy, calls, version, pageCacheBytes);
   }
 }

@@ -89,6 +89,11 @@ final class EmulatedDisk implements Disk {
       }
 
       @Override
+      public BlockingReads direct() {
+        return this;
+      }
+
+      @Override
       public boolean areSlow() {
         return machine.workerDelayNanos + machine.blockingReadNanos > 0
             || process.rarely("a read counts as slow");

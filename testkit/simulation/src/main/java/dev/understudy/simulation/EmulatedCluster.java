@@ -99,6 +99,7 @@ public final class EmulatedCluster implements Targets.View {
       StateSettings state =
           Tuning.state(own)
               .withBallastBytes(fleet.ballastBytes())
+              .withPageCacheBytes(own.number("cold_reads", 0) > 0 ? 0 : Long.MAX_VALUE)
               .withCacheBytes(own.number("store_cache", StateSettings.DEFAULTS.cacheBytes()));
       Host.Program program =
           (loop, machine, env) ->

@@ -29,7 +29,8 @@ class IdPressureTest {
               usual.cacheBytes(),
               usual.copy(),
               usual.calls(),
-              usual.loggedBy()));
+              usual.loggedBy(),
+              usual.pageCacheBytes()));
       story.stop(small, Machine::kill);
       story.start(small);
       story.run(ofSeconds(5));

@@ -38,7 +38,7 @@ public final class DataDirectory implements Storage {
   private final FileChannel lock;
   private final TreeMap<String, Long> filesAtStart = new TreeMap<>();
   private final Set<FileChannel> openFiles = ConcurrentHashMap.newKeySet();
-  private final SharedReads reads = new SharedReads(this::routeTo);
+  private final SharedReads reads = new SharedReads(this::routeTo, false);
   private volatile boolean takesDirectWrites;
 
   /** By which its files are reached. */
@@ -131,6 +131,7 @@ public final class DataDirectory implements Storage {
       return open(name);
     }
     takesDirectWrites = true;
+    reads.allowDirect();
     return new DirectFile(track(DirectFile.open(resolve(name))));
   }
 

@@ -20,7 +20,7 @@ import java.nio.file.Path;
  * disk before a power loss, the earlier bytes are the same.
  */
 public final class DirectFile implements Storage.Handle {
-  private static final int BLOCK_BYTES = 4096;
+  static final int BLOCK_BYTES = 4096;
   private static final int TRANSFER_BYTES = 1 << 20;
   private static final byte[] ZEROS = new byte[BLOCK_BYTES];
 

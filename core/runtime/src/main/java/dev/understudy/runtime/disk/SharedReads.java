@@ -1,5 +1,7 @@
 package dev.understudy.runtime.disk;
 
+import static com.sun.nio.file.ExtendedOpenOption.DIRECT;
+import static dev.understudy.runtime.disk.DirectFile.BLOCK_BYTES;
 import static java.nio.file.StandardOpenOption.READ;
 
 import com.sun.management.UnixOperatingSystemMXBean;
@@ -16,6 +18,7 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Reads real files through a bounded number of descriptors, which all threads share. */
 final class SharedReads implements BlockingReads {
@@ -28,15 +31,37 @@ final class SharedReads implements BlockingReads {
   /** The JDK copies through a native buffer as large as the transfer, and keeps it per thread. */
   private static final int TRANSFER_BYTES = 1 << 20;
 
+  /** Each thread that reads directly keeps so much aligned memory. */
+  private static final int DIRECT_BYTES = 32 << 10;
+
+  private static final ThreadLocal<ByteBuffer> ALIGNED =
+      ThreadLocal.withInitial(
+          () -> ByteBuffer.allocateDirect(DIRECT_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES));
+
   private final Function<String, Path> paths;
+  private final boolean isDirect;
+  private volatile @Nullable SharedReads direct;
   private final Map<String, FileChannel> open = new ConcurrentHashMap<>();
   private Iterator<String> nextToClose = Collections.emptyIterator();
   private volatile boolean closed;
 
   final ReadTimes times = new ReadTimes();
 
-  SharedReads(Function<String, Path> paths) {
+  SharedReads(Function<String, Path> paths, boolean isDirect) {
     this.paths = paths;
+    this.isDirect = isDirect;
+  }
+
+  /** The file system has been found to allow it. */
+  synchronized void allowDirect() {
+    if (direct == null && !closed) {
+      direct = new SharedReads(paths, true);
+    }
+  }
+
+  @Override
+  public @Nullable BlockingReads direct() {
+    return direct;
   }
 
   @Override
@@ -46,7 +71,11 @@ final class SharedReads implements BlockingReads {
     while (done < length) {
       try {
         int wanted = Math.min(TRANSFER_BYTES, length - done);
-        int count = readOnce(name, ByteBuffer.wrap(into, offset + done, wanted), position + done);
+        ByteBuffer part = ByteBuffer.wrap(into, offset + done, wanted);
+        int count =
+            isDirect
+                ? readAligned(name, part, position + done)
+                : readOnce(name, part, position + done);
         if (count < 0) {
           break;
         }
@@ -56,6 +85,18 @@ final class SharedReads implements BlockingReads {
       }
     }
     return done;
+  }
+
+  private int readAligned(String name, ByteBuffer into, long position) throws IOException {
+    int skipped = (int) (position % BLOCK_BYTES);
+    int blocks = (skipped + into.remaining() + BLOCK_BYTES - 1) / BLOCK_BYTES;
+    ByteBuffer aligned = ALIGNED.get().clear().limit(Math.min(DIRECT_BYTES, blocks * BLOCK_BYTES));
+    int count = Math.min(into.remaining(), readOnce(name, aligned, position - skipped) - skipped);
+    if (count <= 0) {
+      return -1;
+    }
+    into.put(into.position(), aligned, skipped, count);
+    return count;
   }
 
   /** An interrupt closes the channel for every thread, and a service's call may get one. */
@@ -95,9 +136,10 @@ final class SharedReads implements BlockingReads {
       }
       if (open.size() >= MOST_OPEN) {
         nextToClose = nextToClose.hasNext() ? nextToClose : open.keySet().iterator();
-        forget(nextToClose.next());
+        closeChannel(nextToClose.next());
       }
-      channel = FileChannel.open(paths.apply(name), READ);
+      Path path = paths.apply(name);
+      channel = isDirect ? FileChannel.open(path, READ, DIRECT) : FileChannel.open(path, READ);
       open.put(name, channel);
     }
     return channel;
@@ -105,6 +147,14 @@ final class SharedReads implements BlockingReads {
 
   /** A deleted file keeps its space for as long as it is open. */
   synchronized void forget(String name) throws IOException {
+    closeChannel(name);
+    SharedReads other = direct;
+    if (other != null) {
+      other.forget(name);
+    }
+  }
+
+  private void closeChannel(String name) throws IOException {
     FileChannel channel = open.remove(name);
     if (channel != null) {
       channel.close();
@@ -119,7 +169,11 @@ final class SharedReads implements BlockingReads {
   synchronized void close() throws IOException {
     closed = true;
     for (String name : open.keySet()) {
-      forget(name);
+      closeChannel(name);
+    }
+    SharedReads other = direct;
+    if (other != null) {
+      other.close();
     }
   }
 }

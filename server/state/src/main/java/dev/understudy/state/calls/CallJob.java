@@ -78,6 +78,11 @@ abstract class CallJob extends StoreJob {
 
   abstract void onParked();
 
+  /** After a failure it reads for itself, and so finds out whether its own rows are bad. */
+  final void onFetched(Miss own) {
+    misses = own.hasFailed() ? MOST_MISSES : misses;
+  }
+
   final boolean tryResume(ParkedCalls.Queue from) {
     resumedFrom = from;
     return tryQueueAgain();

@@ -97,6 +97,7 @@ final class ParkedCalls {
       miss.fetch(
           () -> {
             shared.parkedBytes.addAndGet(-CallHost.FETCH_BYTES);
+            job.onFetched(miss);
             queue.onAwaited();
           });
       // No more of the line's calls are sent from now on, so this task follows the last of them.

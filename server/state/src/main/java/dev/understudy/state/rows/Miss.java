@@ -14,6 +14,11 @@ public abstract class Miss extends Error {
   /** Has the read also bring that row of its partition. It is for the worker. */
   public void expect(byte[] group, byte[] key) {}
 
+  /** Whether the fetch has met a block that it could not read. Another would most likely too. */
+  public boolean hasFailed() {
+    return false;
+  }
+
   /** Starts the read, and calls back in a later turn however it ends. Both happen on the loop. */
   public abstract void fetch(Runnable done);
 }

@@ -24,6 +24,7 @@ final class ColdRead extends Miss {
   private final Layers layers;
   private final List<Plan> plans = new ArrayList<>(1);
   private int partsLeft;
+  private boolean hasFailed;
 
   /** Work for a read thread, and all the runs that it may touch. */
   record Read(Run[] runs, Consumer<CachedReader> work) {}
@@ -71,6 +72,11 @@ final class ColdRead extends Miss {
     }
   }
 
+  @Override
+  public boolean hasFailed() {
+    return hasFailed;
+  }
+
   private void start(List<Plan> part, Runnable done) {
     Shard shard = layers.state.shard;
     Catalog catalog = shard.engine.catalog;
@@ -85,7 +91,8 @@ final class ColdRead extends Miss {
     Environment env = layers.worker.host.env();
     env.offloadRead(
         () -> makeAll(reads),
-        unused -> {
+        isSound -> {
+          hasFailed |= !isSound;
           for (Read read : reads) {
             for (Run run : read.runs) {
               catalog.release(run.file);

@@ -39,7 +39,7 @@ record GroupListing(Layers layers, byte[] prefix, int limit) {
   private List<byte[]> stored() {
     CachedReader reader = layers.worker.readers.take(!layers.mayMiss);
     try {
-      return inRuns(layers.runs, reader);
+      return inRuns(layers.runs, reader.directory);
     } catch (CachedReader.Uncached uncached) {
       throw new ColdRead(layers, this::readIn);
     } catch (DiskStore.Failure failure) {
@@ -52,7 +52,7 @@ record GroupListing(Layers layers, byte[] prefix, int limit) {
 
   private ColdRead.Read readIn(StoredRuns stored) {
     RunList runs = stored.runs();
-    return new ColdRead.Read(runs.all(), source -> inRuns(runs, source));
+    return new ColdRead.Read(runs.all(), reader -> inRuns(runs, reader.directory));
   }
 
   private List<byte[]> inRuns(RunList runs, BlockSource source) {

@@ -34,7 +34,7 @@ public final class GroupRoots {
   private final @Nullable Block[] roots;
   private final GroupRows group;
   private final KeyBound key;
-  private final CachedReader reader;
+  final CachedReader reader;
   private boolean hasSearched;
 
   /** The key is the group's in those runs. Any thread may use it. */
@@ -75,7 +75,7 @@ public final class GroupRoots {
     if (root == null) {
       Run run = runs[index];
       Item found = new Item();
-      boolean isThere = run.find(run.root(reader), key, reader, found);
+      boolean isThere = run.find(run.root(reader.directory), key, reader.directory, found);
       root = isThere ? Block.inside(found) : ABSENT;
       roots[index] = root;
       hasSearched = true;

@@ -122,7 +122,7 @@ public final class Layers implements StoreCalls.Backing, Groups {
           this,
           newest ->
               new ColdRead.Read(
-                  newest.runsWithIdsOf(partition), source -> newest.idsOf(partition, source)));
+                  newest.runsWithIdsOf(partition), reader -> newest.idsOf(partition, reader.directory)));
     }
   }
 
@@ -135,7 +135,7 @@ public final class Layers implements StoreCalls.Backing, Groups {
   private byte[] storedIds(boolean waits) {
     CachedReader reader = worker.readers.take(waits);
     try {
-      return stored.idsOf(partition, reader);
+      return stored.idsOf(partition, reader.directory);
     } catch (BadRead bad) {
       if (goesWithout(stored.isShared() ? bad.ofIds(partition, found) : bad)) {
         return Objects.requireNonNull(replacedIds);

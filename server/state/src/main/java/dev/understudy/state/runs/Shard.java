@@ -1,5 +1,6 @@
 package dev.understudy.state.runs;
 
+import dev.understudy.state.runs.file.Piece;
 import dev.understudy.state.Stop;
 import dev.understudy.state.copy.Copies;
 import dev.understudy.state.copy.Snapshots;
@@ -33,6 +34,9 @@ public final class Shard {
   /** A larger run is too old for most of its rows to be read soon. */
   private static final int CACHED_RUN_SHARE = 64;
 
+  /** Up to so many times its size, the system's cache still has the rows that are read often. */
+  private static final int TIMES_THE_PAGE_CACHE = 4;
+
   /** One of its first partitions. */
   public final int name;
 
@@ -63,6 +67,7 @@ public final class Shard {
     this.stored = stored;
     isShared = stored.isShared();
     health = new RunHealth(engine, this);
+    markRunsBeyondMemory();
   }
 
   public StoredRuns stored() {
@@ -111,6 +116,18 @@ public final class Shard {
   /** A partition's part of its bytes. Keys are spread by hash, so they are about alike. */
   public long bytesOfEach() {
     return runs().bytes / Math.max(1, stored.positions().size());
+  }
+
+  /** The newest tiers are read most, so they get the shard's share of the system's cache. */
+  private void markRunsBeyondMemory() {
+    double share = runs().bytes / (double) Math.max(1, engine.catalog.storeBytes());
+    double leftBytes = TIMES_THE_PAGE_CACHE * share * engine.host.settings().pageCacheBytes();
+    for (Tier tier : runs().tiers) {
+      leftBytes -= tier.bytes;
+      for (Piece piece : tier.pieces) {
+        piece.run().isBeyondMemory = leftBytes < 0;
+      }
+    }
   }
 
   /** No write may wait for merges that damage rules out. */
@@ -251,6 +268,7 @@ public final class Shard {
     stored = next;
     countSurplus();
     list.run();
+    markRunsBeyondMemory();
     List<Layers> readers = new ArrayList<>(members.size());
     long bytesOfEach = bytesOfEach();
     for (RunState member : members) {

@@ -33,6 +33,7 @@ final class StoredGroup {
 
   private static void skim(
       GroupRoots roots, KeyBound start, KeyBound limit, boolean descending, int rows) {
+    roots.reader.expectScan(descending);
     LayerCursor[] cursors = new LayerCursor[roots.runs.length];
     int count = roots.addCursors(cursors, 0, descending, start);
     MergedCursor items = new MergedCursor(cursors, count, descending, start, limit);

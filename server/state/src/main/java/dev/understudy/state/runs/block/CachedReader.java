@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class CachedReader implements BlockSource {
   private static final int ROOM_BYTES = 64 << 10;
 
+  /** A group's newest rows lie side by side with the blocks that lead to them. */
+  private static final int STRETCH_BYTES = 12 << 10;
+
   /** Where a note is put together. */
   public final Encoder draft = new Encoder(0);
 
@@ -24,6 +27,19 @@ public final class CachedReader implements BlockSource {
   private final byte[] room = new byte[ROOM_BYTES];
   private int used;
   private boolean waits;
+
+  /** 1 or -1 if a direct read is to bring the blocks that follow or precede its own. */
+  private int step;
+
+  // What such a read has brought last.
+  private byte[] stretch = {};
+  private @Nullable Run stretchOf;
+  private long stretchStart;
+  private long stretchEnd;
+
+  /** Reads the blocks that lead to groups. They are few, and always worth the system's cache. */
+  public final BlockSource directory =
+      (run, offset, length, plainLength) -> read(run, offset, length, plainLength, null);
 
   /** A reader that does not wait has met a block that is not cached, while the disk is slow. */
   public static final class Uncached extends RuntimeException {
@@ -66,8 +82,18 @@ public final class CachedReader implements BlockSource {
     this.pool = pool;
   }
 
+  /** Says which way a scan goes on from each block, until this is closed. */
+  public void expectScan(boolean descending) {
+    step = descending ? -1 : 1;
+  }
+
   @Override
   public Block read(Run run, long offset, int length, int plainLength) {
+    return read(run, offset, length, plainLength, run.isBeyondMemory ? pool.reads.direct() : null);
+  }
+
+  private Block read(
+      Run run, long offset, int length, int plainLength, @Nullable BlockingReads direct) {
     int roomBytes = Math.max(length, plainLength);
     boolean fits = roomBytes <= ROOM_BYTES - used;
     byte[] into = fits ? room : new byte[roomBytes];
@@ -77,10 +103,17 @@ public final class CachedReader implements BlockSource {
     if (pool.cache.get(run.file, offset, into, at, blockLength)) {
       return new Block(into, at, at + blockLength);
     }
-    if (!waits && pool.cache.canHold(blockLength) && pool.reads.areSlow()) {
+    if (!waits && pool.cache.canHold(blockLength) && (direct != null || pool.reads.areSlow())) {
       throw new Uncached();
     }
-    run.fill(pool.reads, offset, into, at, length);
+    if (direct == null || length > STRETCH_BYTES) {
+      run.fill(pool.reads, offset, into, at, length);
+    } else if (step == 0) {
+      run.fill(direct, offset, into, at, length);
+    } else {
+      bringStretch(run, offset, length, direct);
+      System.arraycopy(stretch, (int) (offset - stretchStart), into, at, length);
+    }
     Block block = run.checked(offset, into, at, length);
     if (plainLength > 0) {
       byte[] stored = Arrays.copyOfRange(into, block.start(), block.end());
@@ -88,6 +121,18 @@ public final class CachedReader implements BlockSource {
     }
     pool.cache.put(run.file, offset, into, at, blockLength);
     return block;
+  }
+
+  private void bringStretch(Run run, long offset, int length, BlockingReads direct) {
+    if (run == stretchOf && offset >= stretchStart && offset + length <= stretchEnd) {
+      return;
+    }
+    stretchOf = null;
+    stretch = stretch.length == 0 ? new byte[STRETCH_BYTES] : stretch;
+    stretchStart = step > 0 ? offset : Math.max(run.start, offset + length - STRETCH_BYTES);
+    stretchEnd = step > 0 ? Math.min(run.end(), offset + STRETCH_BYTES) : offset + length;
+    run.fill(direct, stretchStart, stretch, 0, (int) (stretchEnd - stretchStart));
+    stretchOf = run;
   }
 
   /** The bytes of a note of {@link GroupRoots}, if the cache has it. */
@@ -103,6 +148,8 @@ public final class CachedReader implements BlockSource {
   /** Its blocks may no longer be used. One that is never closed is only garbage. */
   public void close() {
     used = 0;
+    step = 0;
+    stretchOf = null;
     pool.giveBack(this);
   }
 }

@@ -64,6 +64,9 @@ public final class Run {
   /** Whether its state's {@link RunHealth} knows of a bad place in it. That is for the loop too. */
   public boolean isFlawed;
 
+  /** Whether the system's cache has no room for its rows beside newer ones. Any thread may ask. */
+  public volatile boolean isBeyondMemory;
+
   /** Whether it is of no use to wait until that place is restored. Any thread may ask. */
   public volatile boolean isBeyondMending;
 
