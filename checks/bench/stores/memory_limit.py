@@ -5,6 +5,8 @@ import sys
 from contextlib import contextmanager
 from pathlib import Path
 
+from nodes import seconds_until
+
 ROOT = Path("/sys/fs/cgroup")
 
 
@@ -34,6 +36,9 @@ class MemoryLimits:
             (self.own / "cgroup.subtree_control").write_text("-memory")
         enter(self.own)
         for group in self.made:
+            # The threads of a killed process take a moment to end.
+            threads = group / ("tasks" if self.is_v1 else "cgroup.threads")
+            seconds_until(lambda: not threads.read_text(), 10)
             group.rmdir()
 
     def make(self):

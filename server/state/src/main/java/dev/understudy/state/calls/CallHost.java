@@ -70,6 +70,7 @@ public final class CallHost {
   /** For the loop only: each partition's newest write that waits to run alone, if it has one. */
   final Slots<CallToWrite> lastQueuedWrites = new Slots<>();
 
+  final FetchedCalls fetched;
   public final StagedRuns stagedRuns;
   final CheckedStates checkedStates = new CheckedStates();
 
@@ -95,6 +96,7 @@ public final class CallHost {
     this.tableSeed = tableSeed;
     limits = host.settings().calls();
     reloads = host.service().reloads();
+    fetched = new FetchedCalls(queue);
     stagedRuns =
         new StagedRuns(
             host.env(), host.observer(), queue, host.settings().writeBackBytes() / STAGED_SHARE);

@@ -270,6 +270,7 @@ abstract class CallJob extends StoreJob {
     }
     if (from != null) {
       from.onAwaited();
+      calls.shared.fetched.onBack();
     }
   }
 

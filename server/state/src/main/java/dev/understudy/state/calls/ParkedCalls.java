@@ -94,16 +94,17 @@ final class ParkedCalls {
     if (miss != null) {
       queue.resumedTogether = 1;
       queue.awaited += 2;
-      miss.fetch(
-          () -> {
-            shared.parkedBytes.addAndGet(-CallHost.FETCH_BYTES);
-            job.onFetched(miss);
-            queue.onAwaited();
-          });
+      miss.fetch(() -> shared.fetched.add(() -> onFetched(job, miss, queue)));
       // No more of the line's calls are sent from now on, so this task follows the last of them.
       Runner by = job.by;
       shared.queue.add(calls.track, () -> by.reopen(queue.line), unused -> queue.onAwaited());
     }
+  }
+
+  private void onFetched(CallJob job, Miss miss, Queue queue) {
+    shared.parkedBytes.addAndGet(-CallHost.FETCH_BYTES);
+    job.onFetched(miss);
+    queue.onAwaited();
   }
 
   private void park(CallJob job) {
@@ -113,7 +114,11 @@ final class ParkedCalls {
 
   private boolean resume(CallJob job, Queue from) {
     shared.parkedBytes.addAndGet(-bytesOf(job));
-    return job.tryResume(from);
+    boolean isResumed = job.tryResume(from);
+    if (isResumed) {
+      shared.fetched.onResumed();
+    }
+    return isResumed;
   }
 
   private static long bytesOf(CallJob job) {

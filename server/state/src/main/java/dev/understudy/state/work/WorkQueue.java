@@ -273,6 +273,10 @@ public final class WorkQueue {
     return drainRate.nanosFor(waiting.size());
   }
 
+  public int openCalls() {
+    return openCalls;
+  }
+
   /** How long the calls that have not ended will take, but for a few. */
   public long openNanos() {
     return pace.nanosBehind(openCalls);
