@@ -104,9 +104,7 @@ final class GroupRows implements Rows, RowCache.Group {
     } else if (layers.runs.isEmpty()) {
       return null;
     }
-    value = stored(row, item);
-    cacheForLearning().learn(this, row, value);
-    return value;
+    return stored(row, item);
   }
 
   /** Whether a get of that row would need no run. */
@@ -135,7 +133,11 @@ final class GroupRows implements Rows, RowCache.Group {
   private byte @Nullable [] stored(KeyBound row, Item item) {
     CachedReader reader = layers.worker.readers.take(!layers.mayMiss);
     try {
-      return roots(reader).find(row, item) ? valueOf(item) : null;
+      byte[] value = roots(reader).find(row, item) ? valueOf(item) : null;
+      if (reader.isWorthKeeping(31 * hash + Long.hashCode(row.prefix))) {
+        cacheForLearning().learn(this, row, value);
+      }
+      return value;
     } catch (CachedReader.Uncached uncached) {
       throw new ColdRead(layers, StoredGroup.row(this, row.key()));
     } catch (DiskStore.Failure failure) {
@@ -320,7 +322,7 @@ final class GroupRows implements Rows, RowCache.Group {
 
   /** Tells the cache what a scan has found. Memtables alone are quick enough without it. */
   private void learn(KeyBound start, KeyBound end, boolean descending, CachedReader reader) {
-    if (layers.runs.isEmpty()) {
+    if (layers.runs.isEmpty() || !reader.isWorthKeeping(descending ? ~hash : hash)) {
       return;
     }
     // Rows are mostly added beyond the highest, where the next descent will start.

@@ -63,7 +63,7 @@ public final class BlockCache {
     next = 2 * capacity;
   }
 
-  public synchronized void evictAll() {
+  synchronized void evictAll() {
     next += capacity;
   }
 
