@@ -153,7 +153,7 @@ public final class CallHost {
 
   /** What is fetched must still be in the cache when its call runs again. */
   boolean hasRoomToPark() {
-    long cacheShare = Math.max(LEAST_PARKED_BYTES, host.settings().cacheBytes() / 8);
+    long cacheShare = Math.max(LEAST_PARKED_BYTES, host.settings().cacheBytes() / 2);
     return parkedBytes.get() < Math.min(MOST_PARKED_BYTES, cacheShare);
   }
 

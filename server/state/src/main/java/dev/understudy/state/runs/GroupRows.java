@@ -104,7 +104,9 @@ final class GroupRows implements Rows, RowCache.Group {
     } else if (layers.runs.isEmpty()) {
       return null;
     }
-    return stored(row, item);
+    value = stored(row, item);
+    cacheForLearning().learn(this, row, value);
+    return value;
   }
 
   /** Whether a get of that row would need no run. */
@@ -133,11 +135,7 @@ final class GroupRows implements Rows, RowCache.Group {
   private byte @Nullable [] stored(KeyBound row, Item item) {
     CachedReader reader = layers.worker.readers.take(!layers.mayMiss);
     try {
-      byte[] value = roots(reader).find(row, item) ? valueOf(item) : null;
-      if (reader.isWorthKeeping(31 * hash + Long.hashCode(row.prefix))) {
-        cacheForLearning().learn(this, row, value);
-      }
-      return value;
+      return roots(reader).find(row, item) ? valueOf(item) : null;
     } catch (CachedReader.Uncached uncached) {
       throw new ColdRead(layers, StoredGroup.row(this, row.key()));
     } catch (DiskStore.Failure failure) {
@@ -322,7 +320,7 @@ final class GroupRows implements Rows, RowCache.Group {
 
   /** Tells the cache what a scan has found. Memtables alone are quick enough without it. */
   private void learn(KeyBound start, KeyBound end, boolean descending, CachedReader reader) {
-    if (layers.runs.isEmpty() || !reader.isWorthKeeping(descending ? ~hash : hash)) {
+    if (layers.runs.isEmpty()) {
       return;
     }
     // Rows are mostly added beyond the highest, where the next descent will start.

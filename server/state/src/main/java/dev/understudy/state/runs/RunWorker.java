@@ -208,7 +208,7 @@ public final class RunWorker implements WorkQueue.Batches {
 
   private void onBatch(List<FrozenMemtable> frozen, boolean full, boolean hasChanges) {
     if (env.pretendsEviction()) {
-      readers.evictAll();
+      readers.cache.evictAll();
     }
     engine.flusher.add(frozen);
     diskRoomBytes = engine.diskRoomOfAWorker();

@@ -63,7 +63,7 @@ public final class BlockCache {
     next = 2 * capacity;
   }
 
-  synchronized void evictAll() {
+  public synchronized void evictAll() {
     next += capacity;
   }
 

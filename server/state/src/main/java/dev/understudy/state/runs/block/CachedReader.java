@@ -28,8 +28,6 @@ public final class CachedReader implements BlockSource {
   private int used;
   private boolean waits;
 
-  private boolean hasReadPassing;
-
   /** 1 or -1 if a direct read is to bring the blocks that follow or precede its own. */
   private int step;
 
@@ -56,37 +54,15 @@ public final class CachedReader implements BlockSource {
   public static final class Pool {
     private static final int MOST_FREE = 72;
 
-    /** As a divisor of the cache. */
-    private static final int PASSING_SHARE = 8;
-
-    private static final long MOST_PASSING_BYTES = 32 << 20;
-    private static final int BYTES_FOR_A_SIGHTING = 4 << 10;
-
     public final BlockingReads reads;
     public final BlockCache cache;
     public final RowCache rows;
-
-    /**
-     * The leaves of runs that are beyond memory. Most are read once, and in the cache a stream of
-     * them would push out all that is in steady use.
-     */
-    private final BlockCache passing;
-
-    private final Sightings sightings;
     private final ArrayDeque<CachedReader> free = new ArrayDeque<>();
 
     public Pool(BlockingReads reads, long cacheBytes) {
       this.reads = reads;
-      long passingBytes = Math.min(MOST_PASSING_BYTES, cacheBytes / PASSING_SHARE);
-      cache = new BlockCache(cacheBytes - passingBytes);
-      passing = new BlockCache(passingBytes);
-      sightings = new Sightings(cache.capacity / BYTES_FOR_A_SIGHTING);
+      cache = new BlockCache(cacheBytes);
       rows = new RowCache(cache);
-    }
-
-    public void evictAll() {
-      cache.evictAll();
-      passing.evictAll();
     }
 
     public synchronized CachedReader take(boolean waits) {
@@ -126,9 +102,6 @@ public final class CachedReader implements BlockSource {
     int blockLength = plainLength == 0 ? length - Run.CHECKSUM_BYTES : plainLength;
     if (pool.cache.get(run.file, offset, into, at, blockLength)) {
       return new Block(into, at, at + blockLength);
-    } else if (run.isBeyondMemory && pool.passing.get(run.file, offset, into, at, blockLength)) {
-      hasReadPassing = true;
-      return new Block(into, at, at + blockLength);
     }
     if (!waits && pool.cache.canHold(blockLength) && (direct != null || pool.reads.areSlow())) {
       throw new Uncached();
@@ -146,19 +119,8 @@ public final class CachedReader implements BlockSource {
       byte[] stored = Arrays.copyOfRange(into, block.start(), block.end());
       block = run.decompressed(new Block(stored, 0, stored.length), into, at, plainLength);
     }
-    boolean passes =
-        run.isBeyondMemory && pool.passing.canHold(blockLength) && run.isLeaf(offset, block);
-    hasReadPassing |= passes;
-    (passes ? pool.passing : pool.cache).put(run.file, offset, into, at, blockLength);
+    pool.cache.put(run.file, offset, into, at, blockLength);
     return block;
-  }
-
-  /**
-   * Whether the cache is to keep the rows that have been read. Those from beyond memory get there
-   * only if the read with that hash comes again soon.
-   */
-  public boolean isWorthKeeping(int hash) {
-    return !hasReadPassing || pool.sightings.add(hash);
   }
 
   private void bringStretch(Run run, long offset, int length, BlockingReads direct) {
@@ -186,7 +148,6 @@ public final class CachedReader implements BlockSource {
   /** Its blocks may no longer be used. One that is never closed is only garbage. */
   public void close() {
     used = 0;
-    hasReadPassing = false;
     step = 0;
     stretchOf = null;
     pool.giveBack(this);
