@@ -22,7 +22,7 @@ public final class CallHost {
   /** A write up to this size is not refused for what other partitions have yet to commit. */
   static final int SMALL_WRITE_BYTES = 64 << 10;
 
-  /** What a fetch is taken to bring into the cache. */
+  /** What a fetch is taken to bring. */
   static final int FETCH_BYTES = 16 << 10;
 
   /** Enough fetches to keep a disk busy. */
@@ -151,10 +151,10 @@ public final class CallHost {
     return seat;
   }
 
-  /** What is fetched must still be in the cache when its call runs again. */
-  boolean hasRoomToPark() {
-    long cacheShare = Math.max(LEAST_PARKED_BYTES, host.settings().cacheBytes() / 2);
-    return parkedBytes.get() < Math.min(MOST_PARKED_BYTES, cacheShare);
+  /** A call whose rows have been fetched in part gets more, or that work would be lost. */
+  boolean hasRoomToPark(boolean hasBegun) {
+    long cacheShare = Math.max(LEAST_PARKED_BYTES, host.settings().cacheBytes() / 4);
+    return parkedBytes.get() < (hasBegun ? 2 : 1) * Math.min(MOST_PARKED_BYTES, cacheShare);
   }
 
   /** Past half of the limit, the rest is kept for partitions that hold nothing. */

@@ -33,6 +33,13 @@ abstract class CallJob extends StoreJob {
   private boolean isSentBack;
 
   private @Nullable Miss miss;
+
+  /** The last of those whose fetch has ended. */
+  private @Nullable Miss fetched;
+
+  /** What it counts for while it is parked. */
+  long parkedBytes;
+
   private ParkedCalls.@Nullable Queue resumedFrom;
 
   CallJob(StoreCalls calls, Runner by, Request request, long deadlineNanos) {
@@ -71,9 +78,9 @@ abstract class CallJob extends StoreJob {
     return line;
   }
 
-  /** Only callers are refused, and none whose rows have been fetched in part. */
+  /** Only callers are refused. */
   final boolean isRefusedForParking() {
-    return misses == 0 && !calls.shared.hasRoomToPark() && !line().equals(Line.SYSTEM);
+    return !calls.shared.hasRoomToPark(misses > 0) && !line().equals(Line.SYSTEM);
   }
 
   abstract void onParked();
@@ -81,6 +88,11 @@ abstract class CallJob extends StoreJob {
   /** After a failure it reads for itself, and so finds out whether its own rows are bad. */
   final void onFetched(Miss own) {
     misses = own.hasFailed() ? MOST_MISSES : misses;
+    fetched = own;
+  }
+
+  final int fetchedBytes() {
+    return fetched == null ? 0 : fetched.heldBytes();
   }
 
   final boolean tryResume(ParkedCalls.Queue from) {
@@ -178,7 +190,7 @@ abstract class CallJob extends StoreJob {
     }
     Instance instance = by.instanceForCall(machine);
     // A call that has missed runs again on a new instance, as the old may be half changed.
-    calls.backing.beforeCall(mayMiss() && !instance.isDear);
+    calls.backing.beforeCall(mayMiss() && !instance.isDear, fetched);
     call =
         calls.shared.host.service().usesStore()
             ? new StoreCall(by, instance, request)
@@ -187,7 +199,7 @@ abstract class CallJob extends StoreJob {
   }
 
   private void runOnRows(PartitionMachine machine) {
-    calls.backing.beforeCall(mayMiss());
+    calls.backing.beforeCall(mayMiss(), fetched);
     try {
       onOutcome(Objects.requireNonNull(screen(machine)));
     } catch (Miss missed) {
@@ -266,11 +278,19 @@ abstract class CallJob extends StoreJob {
     if (isSentBack) {
       onSentBack();
     } else {
+      dropFetched();
       deliver();
     }
     if (from != null) {
       from.onAwaited();
       calls.shared.fetched.onBack();
+    }
+  }
+
+  /** A read may be held for long. */
+  private void dropFetched() {
+    if (fetched != null) {
+      fetched = null;
     }
   }
 

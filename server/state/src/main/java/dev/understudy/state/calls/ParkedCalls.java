@@ -108,21 +108,18 @@ final class ParkedCalls {
   }
 
   private void park(CallJob job) {
-    shared.parkedBytes.addAndGet(bytesOf(job));
+    job.parkedBytes = CALL_BYTES + job.request.length() + job.fetchedBytes();
+    shared.parkedBytes.addAndGet(job.parkedBytes);
     job.onParked();
   }
 
   private boolean resume(CallJob job, Queue from) {
-    shared.parkedBytes.addAndGet(-bytesOf(job));
+    shared.parkedBytes.addAndGet(-job.parkedBytes);
     boolean isResumed = job.tryResume(from);
     if (isResumed) {
       shared.fetched.onResumed();
     }
     return isResumed;
-  }
-
-  private static long bytesOf(CallJob job) {
-    return CALL_BYTES + job.request.length();
   }
 
   /** The term has ended, and none of them will run. */
@@ -136,7 +133,7 @@ final class ParkedCalls {
     queues.clear();
     for (CallJob job : all) {
       shared.host.env().reached("a term ends while a call waits for the disk");
-      shared.parkedBytes.addAndGet(-bytesOf(job));
+      shared.parkedBytes.addAndGet(-job.parkedBytes);
       job.onAbandoned();
     }
   }

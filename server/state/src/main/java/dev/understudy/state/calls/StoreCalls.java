@@ -86,8 +86,8 @@ public final class StoreCalls {
       return null;
     }
 
-    /** Says whether the call's rows may end it with a {@link Miss}. */
-    default void beforeCall(boolean mayMiss) {}
+    /** Says whether the call's rows may end it with a {@link Miss}, and which one ended it last. */
+    default void beforeCall(boolean mayMiss, @Nullable Miss lastMiss) {}
 
     default void afterCall() {}
 

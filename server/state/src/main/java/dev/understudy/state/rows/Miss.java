@@ -14,6 +14,11 @@ public abstract class Miss extends Error {
   /** Has the read also bring that row of its partition. It is for the worker. */
   public void expect(byte[] group, byte[] key) {}
 
+  /** The memory that it keeps for its call's next run, with that of the call's earlier misses. */
+  public int heldBytes() {
+    return 0;
+  }
+
   /** Whether the fetch has met a block that it could not read. Another would most likely too. */
   public boolean hasFailed() {
     return false;

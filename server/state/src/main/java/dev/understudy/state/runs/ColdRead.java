@@ -1,5 +1,7 @@
 package dev.understudy.state.runs;
 
+import dev.understudy.state.runs.block.FetchedBlocks;
+import org.jspecify.annotations.Nullable;
 import dev.understudy.env.Environment;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.rows.Miss;
@@ -21,6 +23,9 @@ final class ColdRead extends Miss {
   /** Waking a thread costs as much as several reads that turn out to be cached. */
   private static final int READS_IN_A_ROW = 6;
 
+  /** Null if what it reads is only to be cached. */
+  final @Nullable FetchedBlocks blocks;
+
   private final Layers layers;
   private final List<Plan> plans = new ArrayList<>(1);
   private int partsLeft;
@@ -34,7 +39,8 @@ final class ColdRead extends Miss {
     Read in(StoredRuns stored);
   }
 
-  ColdRead(Layers layers, Plan plan) {
+  ColdRead(Layers layers, @Nullable FetchedBlocks blocks, Plan plan) {
+    this.blocks = blocks;
     this.layers = layers;
     plans.add(plan);
   }
@@ -57,6 +63,9 @@ final class ColdRead extends Miss {
       return;
     }
     env.reached("a call waits aside for the disk");
+    if (blocks != null) {
+      blocks.beforeFetch();
+    }
     Long startNanos = env.nanos();
     worker.fetchingSince.add(startNanos);
     for (int first = 0; first < plans.size(); first += READS_IN_A_ROW) {
@@ -70,6 +79,11 @@ final class ColdRead extends Miss {
             }
           });
     }
+  }
+
+  @Override
+  public int heldBytes() {
+    return blocks == null ? 0 : blocks.bytes();
   }
 
   @Override
@@ -107,7 +121,7 @@ final class ColdRead extends Miss {
     for (Read read : reads) {
       CachedReader reader = layers.worker.readers.take(true);
       try {
-        read.work.accept(reader);
+        read.work.accept(blocks == null ? reader : reader.filling(blocks));
       } catch (DiskStore.Failure forTheCallToFind) {
         return false;
       } finally {

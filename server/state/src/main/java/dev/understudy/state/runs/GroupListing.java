@@ -37,11 +37,11 @@ record GroupListing(Layers layers, byte[] prefix, int limit) {
   }
 
   private List<byte[]> stored() {
-    CachedReader reader = layers.worker.readers.take(!layers.mayMiss);
+    CachedReader reader = layers.readerForCall();
     try {
       return inRuns(layers.runs, reader.directory);
     } catch (CachedReader.Uncached uncached) {
-      throw new ColdRead(layers, this::readIn);
+      throw layers.missFor(this::readIn);
     } catch (DiskStore.Failure failure) {
       layers.failure = failure;
       throw failure;

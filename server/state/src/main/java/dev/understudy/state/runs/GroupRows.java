@@ -104,9 +104,7 @@ final class GroupRows implements Rows, RowCache.Group {
     } else if (layers.runs.isEmpty()) {
       return null;
     }
-    value = stored(row, item);
-    cacheForLearning().learn(this, row, value);
-    return value;
+    return stored(row, item);
   }
 
   /** Whether a get of that row would need no run. */
@@ -133,11 +131,15 @@ final class GroupRows implements Rows, RowCache.Group {
   }
 
   private byte @Nullable [] stored(KeyBound row, Item item) {
-    CachedReader reader = layers.worker.readers.take(!layers.mayMiss);
+    CachedReader reader = layers.readerForCall();
     try {
-      return roots(reader).find(row, item) ? valueOf(item) : null;
+      byte[] value = roots(reader).find(row, item) ? valueOf(item) : null;
+      if (reader.hasReadOnlyCached()) {
+        cacheForLearning().learn(this, row, value);
+      }
+      return value;
     } catch (CachedReader.Uncached uncached) {
-      throw new ColdRead(layers, StoredGroup.row(this, row.key()));
+      throw layers.missFor(StoredGroup.row(this, row.key()));
     } catch (DiskStore.Failure failure) {
       layers.failure = failure;
       throw failure;
@@ -273,7 +275,7 @@ final class GroupRows implements Rows, RowCache.Group {
   private void scanLayers(
       KeyBound start, KeyBound limit, boolean descending, Visitor visitor, int earlierRows) {
     RunWorker worker = layers.worker;
-    CachedReader reader = worker.readers.take(!layers.mayMiss);
+    CachedReader reader = layers.readerForCall();
     KeyBound lastRow = new KeyBound().set(start);
     int rows = earlierRows;
     MergedCursor items = null;
@@ -295,7 +297,7 @@ final class GroupRows implements Rows, RowCache.Group {
       int more = Math.max(Math.max(1, rows), worker.likelyRows(descending) - rows);
       // A fetch sees no memtable, so it begins beyond what those have deleted.
       KeyBound from = (items == null ? start : items.far).copy();
-      throw new ColdRead(layers, StoredGroup.rows(this, from, limit, descending, more));
+      throw layers.missFor(StoredGroup.rows(this, from, limit, descending, more));
     } catch (DiskStore.Failure failure) {
       layers.failure = failure;
       throw failure;
@@ -320,7 +322,7 @@ final class GroupRows implements Rows, RowCache.Group {
 
   /** Tells the cache what a scan has found. Memtables alone are quick enough without it. */
   private void learn(KeyBound start, KeyBound end, boolean descending, CachedReader reader) {
-    if (layers.runs.isEmpty()) {
+    if (layers.runs.isEmpty() || !reader.hasReadOnlyCached()) {
       return;
     }
     // Rows are mostly added beyond the highest, where the next descent will start.

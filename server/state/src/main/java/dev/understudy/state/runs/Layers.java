@@ -1,5 +1,6 @@
 package dev.understudy.state.runs;
 
+import dev.understudy.state.runs.block.FetchedBlocks;
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.DiskStore;
@@ -70,7 +71,10 @@ public final class Layers implements StoreCalls.Backing, Groups {
   DiskStore.@Nullable Failure untold;
 
   /** Whether a read may end the running call with a {@link ColdRead}. */
-  boolean mayMiss;
+  private boolean mayMiss;
+
+  /** What has been fetched for that call's earlier runs, if anything. */
+  private @Nullable FetchedBlocks fetched;
 
   /**
    * Whether a note has been left in the cache. Until then a get need not look for one. A read
@@ -120,6 +124,7 @@ public final class Layers implements StoreCalls.Backing, Groups {
       hasFetchedIds = true;
       return new ColdRead(
           this,
+          null,
           newest ->
               new ColdRead.Read(
                   newest.runsWithIdsOf(partition), reader -> newest.idsOf(partition, reader.directory)));
@@ -198,13 +203,27 @@ public final class Layers implements StoreCalls.Backing, Groups {
   }
 
   @Override
-  public void beforeCall(boolean mayMissNow) {
+  public void beforeCall(boolean mayMissNow, @Nullable Miss lastMiss) {
     mayMiss = mayMissNow;
+    if (lastMiss instanceof ColdRead read) {
+      fetched = read.blocks;
+    }
+  }
+
+  CachedReader readerForCall() {
+    return worker.readers.take(!mayMiss).using(fetched);
+  }
+
+  ColdRead missFor(ColdRead.Plan plan) {
+    return new ColdRead(this, fetched == null ? new FetchedBlocks() : fetched, plan);
   }
 
   @Override
   public void afterCall() {
     mayMiss = false;
+    if (fetched != null) {
+      fetched = null;
+    }
     // A service that catches everything would go on without a row.
     DiskStore.Failure failed = failure;
     if (failed != null) {

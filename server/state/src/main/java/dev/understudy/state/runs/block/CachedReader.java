@@ -28,6 +28,12 @@ public final class CachedReader implements BlockSource {
   private int used;
   private boolean waits;
 
+  /** Those of the call that it reads for, and whether it adds to them. */
+  private @Nullable FetchedBlocks fetched;
+
+  private boolean isFetching;
+  private boolean hasReadPassing;
+
   /** 1 or -1 if a direct read is to bring the blocks that follow or precede its own. */
   private int step;
 
@@ -54,15 +60,20 @@ public final class CachedReader implements BlockSource {
   public static final class Pool {
     private static final int MOST_FREE = 72;
 
+    /** The cache would hold about half as many blocks as are remembered. */
+    private static final int BYTES_FOR_A_SIGHTING = 2 << 10;
+
     public final BlockingReads reads;
     public final BlockCache cache;
     public final RowCache rows;
+    private final Sightings sightings;
     private final ArrayDeque<CachedReader> free = new ArrayDeque<>();
 
     public Pool(BlockingReads reads, long cacheBytes) {
       this.reads = reads;
       cache = new BlockCache(cacheBytes);
       rows = new RowCache(cache);
+      sightings = new Sightings(cache.capacity / BYTES_FOR_A_SIGHTING);
     }
 
     public synchronized CachedReader take(boolean waits) {
@@ -82,6 +93,25 @@ public final class CachedReader implements BlockSource {
     this.pool = pool;
   }
 
+  /** Has it look among a call's blocks first, until it is closed. */
+  public CachedReader using(@Nullable FetchedBlocks blocks) {
+    if (blocks != null) {
+      fetched = blocks;
+    }
+    return this;
+  }
+
+  /** The same, and it adds those that it reads from the disk. */
+  public CachedReader filling(FetchedBlocks blocks) {
+    isFetching = true;
+    return using(blocks);
+  }
+
+  /** Whether the rows that it has read may be cached, since their blocks were. */
+  public boolean hasReadOnlyCached() {
+    return !hasReadPassing;
+  }
+
   /** Says which way a scan goes on from each block, until this is closed. */
   public void expectScan(boolean descending) {
     step = descending ? -1 : 1;
@@ -94,6 +124,11 @@ public final class CachedReader implements BlockSource {
 
   private Block read(
       Run run, long offset, int length, int plainLength, @Nullable BlockingReads direct) {
+    FetchedBlocks.Held held = fetched == null ? null : fetched.get(run, offset);
+    if (held != null) {
+      hasReadPassing |= held.passes();
+      return held.block();
+    }
     int roomBytes = Math.max(length, plainLength);
     boolean fits = roomBytes <= ROOM_BYTES - used;
     byte[] into = fits ? room : new byte[roomBytes];
@@ -119,8 +154,23 @@ public final class CachedReader implements BlockSource {
       byte[] stored = Arrays.copyOfRange(into, block.start(), block.end());
       block = run.decompressed(new Block(stored, 0, stored.length), into, at, plainLength);
     }
-    pool.cache.put(run.file, offset, into, at, blockLength);
+    keep(run, offset, block);
     return block;
+  }
+
+  /**
+   * Most leaves of a run beyond memory are read once, and a stream of them would push out all that
+   * is in steady use. So such a leaf is cached only if it is fetched again soon.
+   */
+  private void keep(Run run, long offset, Block block) {
+    if (isFetching && fetched != null) {
+      boolean passes =
+          run.isBeyondMemory && run.isLeaf(offset, block) && pool.sightings.add(run, offset);
+      if (fetched.add(run, offset, block, passes) && passes) {
+        return;
+      }
+    }
+    pool.cache.put(run.file, offset, block.bytes(), block.start(), block.end() - block.start());
   }
 
   private void bringStretch(Run run, long offset, int length, BlockingReads direct) {
@@ -148,6 +198,9 @@ public final class CachedReader implements BlockSource {
   /** Its blocks may no longer be used. One that is never closed is only garbage. */
   public void close() {
     used = 0;
+    fetched = null;
+    isFetching = false;
+    hasReadPassing = false;
     step = 0;
     stretchOf = null;
     pool.giveBack(this);

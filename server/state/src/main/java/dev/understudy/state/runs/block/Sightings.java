@@ -1,24 +1,27 @@
 package dev.understudy.state.runs.block;
 
-/**
- * What has been read lately and not kept, by hash. Threads may race, which only blurs its memory.
- */
+import dev.understudy.state.runs.file.Run;
+import dev.understudy.state.runs.file.RunFile;
+
+/** The hashes of blocks that were read lately and not cached. */
 final class Sightings {
+  private static final int MOST = 1 << 20;
+
   private final int size;
   private int[] hashes = {};
 
   /** It remembers about so many. */
   Sightings(long count) {
-    size = (int) Math.min(1 << 20, count);
+    size = (int) Math.min(MOST, count);
   }
 
-  /** Returns whether that one was here already. */
-  boolean add(int hash) {
-    int[] table = hashes.length == 0 ? new int[size] : hashes;
-    hashes = table;
+  /** Returns whether that one is new. */
+  synchronized boolean add(Run run, long offset) {
+    hashes = hashes.length == 0 ? new int[size] : hashes;
+    int hash = Long.hashCode(RunFile.placeOf(run.file.number, offset) * 0xBF58476D1CE4E5B9L);
     int slot = Math.floorMod(hash, size);
-    boolean isKnown = table[slot] == hash;
-    table[slot] = hash;
-    return isKnown;
+    boolean isNew = hashes[slot] != hash;
+    hashes[slot] = hash;
+    return isNew;
   }
 }

@@ -184,6 +184,16 @@ public final class Run {
     return source.read(this, offsetOf(pointer), pointer.childLength, pointer.childPlainLength);
   }
 
+  /** Whether the block from that offset is one of rows or groups, and so leads to no other. */
+  public boolean isLeaf(long offset, Block block) {
+    if (offset >= start + treeBytes - rootLength) {
+      return false;
+    }
+    Item first = new Item();
+    first.readLow(block.bytes(), block.startOf(0, block.count()));
+    return first.kind != Item.CHILD;
+  }
+
   /** Where in its file a child lies. */
   public long offsetOf(Item pointer) {
     return pointer.childOffset + seal.shift;
