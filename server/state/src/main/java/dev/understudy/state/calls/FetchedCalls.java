@@ -10,7 +10,7 @@ import java.util.ArrayDeque;
  */
 final class FetchedCalls {
   /** Enough to keep the worker busy between two turns of the loop. */
-  private static final int LEAST_AT_WORKER = Integer.getInteger("resumed", 16);
+  private static final int LEAST_AT_WORKER = 16;
 
   private final WorkQueue queue;
   private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
