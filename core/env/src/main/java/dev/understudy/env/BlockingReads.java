@@ -1,7 +1,7 @@
 package dev.understudy.env;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a {@link Disk}'s files from offloaded work, on any number of workers at once. Such a file

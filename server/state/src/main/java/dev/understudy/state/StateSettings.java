@@ -54,32 +54,80 @@ public record StateSettings(
 
   public StateSettings withBallastBytes(long bytes) {
     return new StateSettings(
-        bytes, idWindowMillis, idBytes, writeBackBytes, cacheBytes, copy, calls, loggedBy, pageCacheBytes);
+        bytes,
+        idWindowMillis,
+        idBytes,
+        writeBackBytes,
+        cacheBytes,
+        copy,
+        calls,
+        loggedBy,
+        pageCacheBytes);
   }
 
   public StateSettings withIdWindowMillis(int millis) {
     return new StateSettings(
-        ballastBytes, millis, idBytes, writeBackBytes, cacheBytes, copy, calls, loggedBy, pageCacheBytes);
+        ballastBytes,
+        millis,
+        idBytes,
+        writeBackBytes,
+        cacheBytes,
+        copy,
+        calls,
+        loggedBy,
+        pageCacheBytes);
   }
 
   public StateSettings withIdBytes(long bytes) {
     return new StateSettings(
-        ballastBytes, idWindowMillis, bytes, writeBackBytes, cacheBytes, copy, calls, loggedBy, pageCacheBytes);
+        ballastBytes,
+        idWindowMillis,
+        bytes,
+        writeBackBytes,
+        cacheBytes,
+        copy,
+        calls,
+        loggedBy,
+        pageCacheBytes);
   }
 
   public StateSettings withWriteBackBytes(long bytes) {
     return new StateSettings(
-        ballastBytes, idWindowMillis, idBytes, bytes, cacheBytes, copy, calls, loggedBy, pageCacheBytes);
+        ballastBytes,
+        idWindowMillis,
+        idBytes,
+        bytes,
+        cacheBytes,
+        copy,
+        calls,
+        loggedBy,
+        pageCacheBytes);
   }
 
   public StateSettings withCacheBytes(long bytes) {
     return new StateSettings(
-        ballastBytes, idWindowMillis, idBytes, writeBackBytes, bytes, copy, calls, loggedBy, pageCacheBytes);
+        ballastBytes,
+        idWindowMillis,
+        idBytes,
+        writeBackBytes,
+        bytes,
+        copy,
+        calls,
+        loggedBy,
+        pageCacheBytes);
   }
 
   public StateSettings withPageCacheBytes(long bytes) {
     return new StateSettings(
-        ballastBytes, idWindowMillis, idBytes, writeBackBytes, cacheBytes, copy, calls, loggedBy, bytes);
+        ballastBytes,
+        idWindowMillis,
+        idBytes,
+        writeBackBytes,
+        cacheBytes,
+        copy,
+        calls,
+        loggedBy,
+        bytes);
   }
 
   public StateSettings withCopy(CopySettings settings) {
@@ -91,12 +139,21 @@ public record StateSettings(
         cacheBytes,
         settings,
         calls,
-        loggedBy, pageCacheBytes);
+        loggedBy,
+        pageCacheBytes);
   }
 
   public StateSettings withCalls(CallLimits limits) {
     return new StateSettings(
-        ballastBytes, idWindowMillis, idBytes, writeBackBytes, cacheBytes, copy, limits, loggedBy, pageCacheBytes);
+        ballastBytes,
+        idWindowMillis,
+        idBytes,
+        writeBackBytes,
+        cacheBytes,
+        copy,
+        limits,
+        loggedBy,
+        pageCacheBytes);
   }
 
   public boolean wasLoggedBy(long version) {
@@ -105,6 +162,14 @@ public record StateSettings(
 
   public StateSettings withLoggedBy(String version) {
     return new StateSettings(
-        ballastBytes, idWindowMillis, idBytes, writeBackBytes, cacheBytes, copy, calls, version, pageCacheBytes);
+        ballastBytes,
+        idWindowMillis,
+        idBytes,
+        writeBackBytes,
+        cacheBytes,
+        copy,
+        calls,
+        version,
+        pageCacheBytes);
   }
 }

@@ -598,7 +598,6 @@ public final class Writes {
     private final Caller caller;
     private final long tag;
     private final int weight;
-    private final long takenNanos;
     private final boolean isRestoreStep;
     private int method;
     private int expectedBytes;
@@ -624,7 +623,6 @@ public final class Writes {
       this.write = request.write();
       isRestoreStep = SystemCommand.isIn(write);
       this.weight = weight;
-      this.takenNanos = takenNanos;
       openNanos = takenNanos;
     }
 

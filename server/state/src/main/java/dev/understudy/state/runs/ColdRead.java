@@ -1,17 +1,17 @@
 package dev.understudy.state.runs;
 
-import dev.understudy.state.runs.block.FetchedBlocks;
-import org.jspecify.annotations.Nullable;
 import dev.understudy.env.Environment;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.rows.Miss;
 import dev.understudy.state.runs.block.CachedReader;
+import dev.understudy.state.runs.block.FetchedBlocks;
 import dev.understudy.state.runs.file.Catalog;
 import dev.understudy.state.runs.file.Run;
 import dev.understudy.state.runs.file.StoredRuns;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a read that has missed the cache once more, beside the worker, which brings its blocks in.

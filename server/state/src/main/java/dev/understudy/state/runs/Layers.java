@@ -1,6 +1,5 @@
 package dev.understudy.state.runs;
 
-import dev.understudy.state.runs.block.FetchedBlocks;
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.DiskStore;
@@ -11,6 +10,7 @@ import dev.understudy.state.rows.ChangeCursor;
 import dev.understudy.state.rows.Groups;
 import dev.understudy.state.rows.Miss;
 import dev.understudy.state.runs.block.CachedReader;
+import dev.understudy.state.runs.block.FetchedBlocks;
 import dev.understudy.state.runs.block.RowCache;
 import dev.understudy.state.runs.file.RunList;
 import dev.understudy.state.runs.file.StoredRuns;
@@ -127,7 +127,8 @@ public final class Layers implements StoreCalls.Backing, Groups {
           null,
           newest ->
               new ColdRead.Read(
-                  newest.runsWithIdsOf(partition), reader -> newest.idsOf(partition, reader.directory)));
+                  newest.runsWithIdsOf(partition),
+                  reader -> newest.idsOf(partition, reader.directory)));
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.understudy.state.runs;
 
-import dev.understudy.state.runs.file.Piece;
 import dev.understudy.state.Stop;
 import dev.understudy.state.copy.Copies;
 import dev.understudy.state.copy.Snapshots;
@@ -8,6 +7,7 @@ import dev.understudy.state.machine.Position;
 import dev.understudy.state.runs.block.BlockCache;
 import dev.understudy.state.runs.compaction.MergeRule;
 import dev.understudy.state.runs.difference.Floor;
+import dev.understudy.state.runs.file.Piece;
 import dev.understudy.state.runs.file.Positions;
 import dev.understudy.state.runs.file.Run;
 import dev.understudy.state.runs.file.RunList;
