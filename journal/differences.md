@@ -29,7 +29,7 @@ When a member is dropped, each other member notes the entry that it has applied,
 Each of the state's shards gets a *floor*: the number of its last flush, and its partitions' stored positions.
 
 1. **Merges keep the tiers above the floor apart from those below.** Each side goes on merging by the usual rule, so deletions above the floor stay.
-2. **The deadline for erasing and a short disk outrank that.** A merge that takes a later tier into the lowest ends the floor. That is the only rule that safety needs: all else about merges is thrift.
+2. **The deadline for erasing and a short disk outrank that.** The older tiers give their room back first. A merge that takes a later tier into the lowest ends the floor. That is the only rule that safety needs: all else about merges is thrift.
 3. **A difference is the merged view of the memtables and the tiers above the floor,** with deletions. A partition without a floor comes whole and replaces the receiver's, so a lost floor costs only its shard.
 4. **The base, and all that the receiver has applied, must be in both logs by index and term.** The sender remembers the terms since the base, which its log forgets. That is the test by which a log is continued, and it needs no rule of its own for `recover` or a restore.
 5. **The receiver first applies its own shelved log through the base,** and flushes.
@@ -38,6 +38,8 @@ Each of the state's shards gets a *floor*: the number of its last flush, and its
 
 The first flush above a floor also has whatever was in the memtables before, which may be 256 MB for each worker. A filter with a 256th of that size names the groups that have changed since the base, and the others are left out.
 What remains beyond the changed bytes is the request ids of the changed partitions, and those rows of a changed group that were unflushed when the absence began.
+
+A stream that is not shipped as files goes in the same records, as a difference from nothing, which replaced a format of its own.
 
 Floors and filters are only in memory. A source that has restarted answers that it has no difference, and the receiver asks the next before it takes a full copy.
 
@@ -51,3 +53,41 @@ Floors and filters are only in memory. A source that has restarted answers that 
 The emulator charges a difference for all of a partition's ballast, as if that had changed.
 
 One trap: installing a copy erases the old state, and a file's erased bytes count fourfold towards its being rewritten. Each difference would have had the receiver rewrite all that it had been spared.
+
+## A day of the target's load
+
+`checks/bench/merges/run Day` drives the real merge rule and floors on the 225 shards of one node of 30 TB, which takes 11.6 MB/s. A node is lost in hour 2, and a zone is away in hour 12. All is modelled.
+The limits on copies are the product's. It assumes 625 MB/s of copies for a node, and that all 19 others of the zone take an equal part. Merges take no time, and the log's own writes are not counted.
+
+| | Text, on a disk half full | Rows that do not compress, on one that they fill to 80% |
+|---|---|---|
+| Flushes and merges, by the hour | 69 to 92 MB/s | Up to 223 MB/s |
+| Most tiers in a shard; during an absence | 17; 18 | 17; 18 |
+| The lost node is made good in | 0.4 h | 0.8 h |
+| Log kept for the zone's hour, and allowed | 42 of 1,125 GB | 42 of 375 GB |
+| A returning node's link needs | 1.1 min | 1.1 min |
+
+So the hour stays within the log, and neither fault adds to the merges. The two times are those of the links alone: applying 100 million writes is not modelled, and the real managers may choose fewer receivers.
+
+If the log reached nowhere, and nobody replaced the node:
+
+| Hours away | GB changed | GB in the tiers that are sent: text | The full disk | That, before the older tiers gave their room first |
+|---|---|---|---|---|
+| 1 | 42 | 23 | 42 | 575 |
+| 6 | 250 | 128 | 250 | 3,437 |
+| 24 | 1,000 | 503 | 1,000 | 11,640 |
+| 72 | 3,000 | 1,500 | All | All |
+| 120 | 5,000 | All | All | All |
+
+The model found the last column. A disk that full is always short of space, so about one shard in 55 merged everything in each hour, and was then sent whole.
+
+## Ways to bring a replica up to date
+
+The aim was two: a range of the log, or a difference. It is not reached.
+
+| Way | Why it stays |
+|---|---|
+| `Backfill`, the log's range into a shelved log | Release 0.6 asks for it during an upgrade. It is all that the memory store has, and it outlasts a restart of the source. |
+| A lone partition's snapshot | Backups, the memory store and release 0.6 use it. |
+| Files | They move 2.7 times the rows of text in a second. |
+| Mending, and a takeover's fetch | They serve when no whole replica exists. |

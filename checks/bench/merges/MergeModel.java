@@ -1,5 +1,8 @@
 package dev.understudy.state.runs.compaction;
 
+import dev.understudy.state.machine.Position;
+import dev.understudy.state.runs.file.Positions;
+import dev.understudy.state.runs.difference.Floor;
 import dev.understudy.state.runs.file.Run;
 import dev.understudy.state.runs.file.RunFile;
 import dev.understudy.state.runs.file.Tier;
@@ -12,7 +15,7 @@ import java.util.List;
  * Parity adds a 64th. The log and the list are not counted.
  */
 public final class MergeModel {
-  private static final int SHARDS = 225;
+  static final int SHARDS = 225;
   private static final int LOOPS = 8;
   private static final int ROW_BYTES = 300;
   private static final int DAY = 24;
@@ -21,7 +24,7 @@ public final class MergeModel {
   /** A piece is between a quarter of the full size and all of it. */
   private static final double USUAL_PIECE_SHARE = 0.7;
 
-  private enum Load {
+  enum Load {
     /** 30 TB in 30 days, and a row dies for each that is written. */
     BUSY(45, 30e12 / 30 / 86_400 / SHARDS * 45),
     /** A message an hour for each shard, which also overwrites its inbox's summary. */
@@ -44,7 +47,12 @@ public final class MergeModel {
   private final List<Tier> tiers = new ArrayList<>();
 
   private double hour;
-  private double written;
+  double written;
+  private long flushes;
+
+  /** Null unless a member is absent. */
+  private Floor floor;
+
   private double tierHours;
   private int mostTiers;
   private double longestDeadHours;
@@ -53,7 +61,7 @@ public final class MergeModel {
    * @param coldShare what compression leaves of a block
    * @param diskShare how much of the disk the live rows take
    */
-  private MergeModel(Load load, double coldShare, long nodeBytes, double diskShare) {
+  MergeModel(Load load, double coldShare, long nodeBytes, double diskShare) {
     this.load = load;
     this.coldShare = coldShare;
     this.diskShare = diskShare;
@@ -79,9 +87,7 @@ public final class MergeModel {
   }
 
   private void print() {
-    while (hour < DAYS * DAY) {
-      step();
-    }
+    runFor(DAYS * DAY);
     System.out.printf(
         "%-7s %4.1f %5.2f %7.0f %12.1f %9.1f %6.1f %3d %5.0f%n",
         load,
@@ -95,10 +101,51 @@ public final class MergeModel {
         longestDeadHours);
   }
 
+  void runFor(double hours) {
+    for (long left = Math.round(hours / load.flushHours); left > 0; left--) {
+      step();
+    }
+  }
+
+  void setAbsent(boolean isAbsent) {
+    if (!isAbsent) {
+      floor = null;
+    } else if (floor == null) {
+      floor = new Floor(flushes, Positions.of(7, new Position(1, 1)), null);
+    }
+  }
+
+  boolean hasLostFloor() {
+    return floor.isLost();
+  }
+
+  long differenceBytes() {
+    return floor.isLost() ? storedBytes() : Tier.bytesOf(tiers.subList(0, floor.tiersAbove(tiers)));
+  }
+
+  long storedBytes() {
+    return Tier.bytesOf(tiers);
+  }
+
+  long freeBytesOfNode() {
+    return (long) (storeBytes / diskShare - storeBytes * 1.1) * LOOPS;
+  }
+
+  int takeMostTiers() {
+    int most = mostTiers;
+    mostTiers = 0;
+    return most;
+  }
+
+  private List<Tier> due() {
+    int apart = floor == null || floor.isLost() ? 0 : floor.tiersAbove(tiers);
+    return List.copyOf(MergeRule.choose(Long.MAX_VALUE, 7, tiers, apart, conditions()));
+  }
+
   private void step() {
     hour += load.flushHours;
-    write(tier(load.flushBytes, 1, (long) hour), 1);
-    for (int due; (due = MergeRule.due(7, tiers, conditions())) > 0; ) {
+    write(0, tier(load.flushBytes, 1, (long) hour), ++flushes, 1);
+    for (List<Tier> due = due(); !due.isEmpty(); due = due()) {
       merge(due);
     }
     tierHours += tiers.size() * load.flushHours;
@@ -118,26 +165,33 @@ public final class MergeModel {
         MergeRule.pieceBytes(usedBytes, freeBytes, false));
   }
 
-  private void merge(int count) {
-    boolean isLowest = count == tiers.size();
-    double share = MergeRule.isCold(isLowest, Tier.bytesOf(tiers.subList(0, count))) ? coldShare : 1;
-    List<Tier> uppers = tiers.subList(0, isLowest ? count - 1 : count);
+  private void merge(List<Tier> due) {
+    int first = tiers.indexOf(due.get(0));
+    int count = due.size();
+    boolean isLowest = first + count == tiers.size();
+    long flushNumber = due.get(0).pieces.get(0).run().flushNumber;
+    if (isLowest && floor != null) {
+      floor.onDeletionsDropped(due);
+    }
+    double share = MergeRule.isCold(isLowest, Tier.bytesOf(due)) ? coldShare : 1;
+    List<Tier> uppers = due.subList(0, isLowest ? count - 1 : count);
     long rows = uppers.stream().mapToLong(tier -> tier.tally().rows()).sum();
     long since = uppers.stream().mapToLong(tier -> tier.tally().sinceHour()).min().orElseThrow();
-    tiers.subList(0, count).clear();
+    tiers.removeAll(due);
     if (!isLowest) {
-      write(tier(rows * ROW_BYTES, share, since), 1);
+      write(first, tier(rows * ROW_BYTES, share, since), flushNumber, 1);
       return;
     }
     // Each row lies on a random piece, and the first has the request ids of a lone partition.
     double pieces = liveBytes * share / USUAL_PIECE_SHARE / MergeRule.pieceBytes(storeBytes, storeBytes, false);
-    write(tier(liveBytes, share, (long) hour), Math.min(1, 1 / pieces - Math.expm1(-rows / pieces)));
+    write(first, tier(liveBytes, share, (long) hour), flushNumber, Math.min(1, 1 / pieces - Math.expm1(-rows / pieces)));
     longestDeadHours = Math.max(longestDeadHours, hour - since);
   }
 
-  private void write(Tier tier, double rewrittenShare) {
+  private void write(int place, Tier tier, long flushNumber, double rewrittenShare) {
+    tier.pieces.get(0).run().flushNumber = flushNumber;
     written += tier.bytes * rewrittenShare * (1 + 1 / 64.0);
-    tiers.add(0, tier);
+    tiers.add(place, tier);
   }
 
   private static Tier tier(long plainBytes, double share, long sinceHour) {

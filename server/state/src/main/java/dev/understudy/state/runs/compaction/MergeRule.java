@@ -78,6 +78,10 @@ public final class MergeRule {
       return run.isOverdue || Math.abs(nowHour - run.tally.sinceHour()) >= staleHours;
     }
 
+    private Conditions withNothingToSpare() {
+      return new Conditions(nowHour, staleHours, roomBytes, 0, pieceBytes);
+    }
+
     boolean isShortOfSpace() {
       return spareShare < LEAST_LOWEST_FACTOR;
     }
@@ -156,13 +160,24 @@ public final class MergeRule {
     List<Tier> lower = tiers.subList(apart, tiers.size());
     if (upper.isEmpty()
         || lower.isEmpty()
-        || upper.stream().anyMatch(tier -> tier.hasAny(now::isStale))
-        || wastesRoom(tiers, now)) {
+        || upper.stream().anyMatch(tier -> tier.hasAny(now::isStale))) {
       return tiers.subList(0, dueBelow(limitBytes, partition, tiers, now));
     }
-    int due = dueAmong(limitBytes, partition, lower, Tier.bytesOf(upper), true, now);
-    return due > 0
-        ? lower.subList(0, due)
+    // The older tiers give their room back first, since that may be enough.
+    boolean needsRoom = wastesRoom(tiers, now);
+    int due =
+        dueAmong(
+            limitBytes,
+            partition,
+            lower,
+            Tier.bytesOf(upper),
+            true,
+            needsRoom ? now.withNothingToSpare() : now);
+    if (due > 0) {
+      return lower.subList(0, due);
+    }
+    return needsRoom
+        ? tiers.subList(0, dueBelow(limitBytes, partition, tiers, now))
         : upper.subList(0, dueAmong(limitBytes, partition, upper, 0, false, now));
   }
 

@@ -67,6 +67,15 @@ class MergeRuleTest {
   }
 
   @Test
+  void forAnAbsentReplicaTheOlderTiersGiveBackTheirRoomFirst() {
+    Conditions full = new Conditions(0, 12, Long.MAX_VALUE, 0.1, Long.MAX_VALUE);
+    List<Tier> runs = List.of(run(20, 0), run(90, 0), run(1000, 0));
+    assertEquals(List.of(), MergeRule.choose(Long.MAX_VALUE, 1, runs, 1, ROOMY));
+    assertEquals(runs.subList(1, 3), MergeRule.choose(Long.MAX_VALUE, 1, runs, 1, full));
+    assertEquals(runs, MergeRule.choose(Long.MAX_VALUE, 1, runs, 2, full));
+  }
+
+  @Test
   void deletionsThatAnErasureLeavesLowestAreMergedAway() {
     RunFile file = new RunFile(1);
     Run.Tally tally = new Run.Tally(1, 0, 0, 0, true);
