@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
@@ -191,7 +192,7 @@ public final class Restorer {
             id,
             (step, bytes) -> {
               if (step.number() >= standing.steps()) {
-                previous.get().join();
+                Objects.requireNonNull(previous.get()).join();
                 previous.set(
                     underWay.send(
                         partition, step, bytes, after -> requireTaken(partition, step, after)));
