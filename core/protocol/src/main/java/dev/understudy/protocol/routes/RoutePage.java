@@ -55,15 +55,24 @@ public final class RoutePage {
     TreeSet<Integer> distinct = new TreeSet<>();
     Encoder picks = new Encoder(2 * count).putVar(count);
     long version = 0;
+    Route previous = null;
+    int pick = 0;
     for (int partition = first; partition < first + count; partition++) {
       Route route = routes.apply(partition);
+      if (route.equals(previous)) {
+        // The partitions of a stream mostly follow each other.
+        picks.putVar(pick);
+        continue;
+      }
+      previous = route;
       version = Math.max(version, route.version());
       List<Integer> copyset = copysetOf(route);
       if (copysets.putIfAbsent(copyset, copysets.size()) == null) {
         distinct.addAll(copyset);
       }
       int position = copyset.indexOf(route.primary()) & NO_PRIMARY;
-      picks.putVar(Objects.requireNonNull(copysets.get(copyset)) << POSITION_BITS | position);
+      pick = Objects.requireNonNull(copysets.get(copyset)) << POSITION_BITS | position;
+      picks.putVar(pick);
     }
     List<Integer> nodes = List.copyOf(distinct);
     Encoder out = new Encoder(4 * count).putVar(version).putVar(nodes.size());

@@ -214,7 +214,8 @@ public final class Routes {
 
   /** Whether the change just learned for a partition makes its page worth loading. */
   public boolean wantsReload(int partition) {
-    return shelves[RoutePage.pageOf(partition)].loneChanges % CHANGES_PER_RELOAD == 0;
+    int changes = shelves[RoutePage.pageOf(partition)].loneChanges;
+    return changes > 0 && changes % CHANGES_PER_RELOAD == 0;
   }
 
   public void load(int number, RoutePage page) {

@@ -1,6 +1,8 @@
 package dev.understudy.protocol.routes;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.env.Address;
 import dev.understudy.protocol.CallMessage;
@@ -16,6 +18,16 @@ class RoutesTest {
   /** A route's primary is its version, so the primaries show which one is held. */
   private static Route routeAt(int version) {
     return new Route(version, version, List.of());
+  }
+
+  @Test
+  void oneChangeAfterThatOfItsStreamIsNoReasonToLoadAPageAgain() {
+    Routes routes = new Routes();
+    routes.setPartitions(PARTITIONS);
+    routes.learn(
+        new CallMessage.StreamLocated(routeAt(1), List.of(), PartitionRanges.range(0, 100)));
+    assertTrue(routes.learn(new CallMessage.Located(7, routeAt(2), List.of()), true));
+    assertFalse(routes.wantsReload(7));
   }
 
   @Test
