@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -14,6 +15,7 @@ from pathlib import Path
 from record import LAUNCHER
 
 DEFAULT_LEASE = "300ms"
+GATHERED = re.compile(r"partitions are now in (\d+) streams, and 0 are alone")
 QUICK_COMPILER = "-XX:TieredStopAtLevel=1"
 
 
@@ -201,6 +203,16 @@ class Cluster:
 
     def managers_have_logged(self, words):
         return any(words in log.read_text() for log in (self.root / "logs").glob("manager-*.log"))
+
+    def await_gathered(self):
+        """Returns how many streams there are, once the managers have said that no partition is alone."""
+        def told():
+            logs = (self.root / "logs").glob("manager-*.log")
+            lines = sorted(line for log in logs for line in log.read_text().splitlines())
+            return [int(found[1]) for found in map(GATHERED.search, lines) if found]
+
+        wait_until(told, "all partitions were in streams", 600, 1)
+        return told()[-1]
 
     def times_nodes_logged(self, words):
         return sum(log.read_text().count(words) for log in (self.root / "logs").glob("node-*.log"))

@@ -155,6 +155,7 @@ final class StatusCommand implements Callable<Integer> {
     fields.put("hot_keys", hotKeys(status));
     fields.put("copies_running", status.copiesRunning());
     fields.put("copies_waiting", status.copiesWaiting());
+    fields.put("copies_finished", status.fullCopies());
     fields.put("repair_s", status.repairSeconds() < 0 ? null : status.repairSeconds());
     fields.put("copies", status.copies());
     fields.put("managers", status.managers());
