@@ -5,6 +5,7 @@ import dev.understudy.manager.decide.Planner;
 import dev.understudy.manager.group.LateManagers;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.HealthJudges;
+import dev.understudy.manager.health.LateMachines;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.link.Callers;
 import dev.understudy.manager.link.NodeLink;
@@ -46,6 +47,7 @@ final class Leadership implements NodeLinks.Listener {
   private final Agenda agenda;
   private final Fleet fleet;
   private final HealthJudges judges;
+  private final LateMachines lateMachines;
   private final ConfigPusher pusher;
   private final Planner planner;
   private final Departures departures;
@@ -77,6 +79,7 @@ final class Leadership implements NodeLinks.Listener {
     fleet = new Fleet(state, agenda, links::of, raft.term());
     fleet.judgeOnlyWhile(raft::hearsMajority);
     judges = HealthJudges.of(fleet);
+    lateMachines = new LateMachines(fleet, options.policy().copyDelayNanos());
     pusher =
         new ConfigPusher(
             state, agenda, fleet, raft.cluster(), raft.term(), this::charter, env::wallMillis);
@@ -295,6 +298,8 @@ final class Leadership implements NodeLinks.Listener {
       planner.onHandOver(view, request);
     } else if (message instanceof ReportMessage.Depose request) {
       planner.onDepose(view, request);
+    } else if (message instanceof ReportMessage.StillLate word) {
+      lateMachines.onWord(view, word);
     } else if (message instanceof ReportMessage.Complaints complaints) {
       onComplaints(view, complaints.suspicions(), agenda.now());
     } else if (message instanceof ReportMessage.Confirm confirm

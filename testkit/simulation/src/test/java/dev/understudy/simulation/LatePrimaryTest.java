@@ -43,6 +43,27 @@ class LatePrimaryTest {
     assertEquals(3, story.config().members().size());
   }
 
+  /** The lease outlasts the time in which a primary is found late. */
+  @Test
+  void theSuccessorOfAStoppedPrimaryWaitsOutTheGrace() {
+    try (Story leased =
+        new Story(
+            1,
+            "settings.store",
+            "disk",
+            "fleet.partitions",
+            12,
+            "settings.streams",
+            3,
+            "settings.lease",
+            "1s")) {
+      TimedWrites timed = new TimedWrites(leased);
+      timed.longestFor(ofSeconds(6));
+      leased.node(leased.primary()).pause();
+      assertTrue(timed.longestFor(ofMillis(1)) > 1000);
+    }
+  }
+
   @Test
   void aShortPauseMovesNothing() {
     long version = story.config().version();
@@ -64,10 +85,13 @@ class LatePrimaryTest {
   void aLossyNodeStaysOutBetweenItsStallsAndReturnsOnceItIsMended() {
     story.node(primary).degradeNetwork(0.05, Duration.ZERO);
     writes.longestFor(ofSeconds(5));
-    long version = story.config().version();
-    assertTrue(writes.longestFor(ofSeconds(10)) < 30);
-    assertEquals(version, story.config().version());
-    assertNull(story.config().member(primary));
+    long term = story.config().term();
+    for (long end = story.node(0).trueNanos() + ofSeconds(10).toNanos();
+        story.node(0).trueNanos() < end; ) {
+      assertTrue(writes.longestFor(ofMillis(1)) < 30);
+      assertNull(story.config().member(primary));
+    }
+    assertEquals(term, story.config().term());
 
     story.node(primary).degradeNetwork(0, Duration.ZERO);
     writes.longestFor(ofSeconds(7));
@@ -79,6 +103,15 @@ class LatePrimaryTest {
     story.node(story.backups().get(0)).degradeNetwork(0, ofMillis(300));
     writes.longestFor(ofSeconds(2));
     assertEquals(primary, story.primary());
+  }
+
+  /** No write has it left out first. */
+  @Test
+  void norDoesOneOfAnIdleStream() {
+    long term = story.config().term();
+    story.node(story.backups().get(0)).degradeNetwork(0, ofMillis(150));
+    story.run(ofSeconds(1));
+    assertEquals(term, story.config().term());
   }
 
   @Test

@@ -273,6 +273,14 @@ public sealed interface ReportMessage {
    */
   record Depose(int primary, int second, List<Integer> streams) implements ReportMessage {}
 
+  /**
+   * For how long the sender has found a peer late without a break. It is repeated while that lasts,
+   * and needs level 3.
+   */
+  record StillLate(int peer, long millis) implements ReportMessage {
+    public static final long EVERY_NANOS = 5_000_000_000L;
+  }
+
   /** The node holds a configuration that the managers have forgotten. */
   record Newer(Config held) implements ReportMessage {}
 
@@ -469,6 +477,7 @@ public sealed interface ReportMessage {
           .with(48, Replaced.class)
           .with(86, HandOver.class)
           .with(87, Depose.class)
+          .with(88, StillLate.class)
           .with(90, AskStock.class)
           .with(91, Stock.class)
           .with(100, AskLoads.class)

@@ -285,9 +285,26 @@ public final class OverloadedMachines {
         || machines.contains(NodeIds.machine(view.node()));
   }
 
+  /** Has others take its replicas at once, if there are others and few are aside already. */
+  void replace(NodeView view, String reason) {
+    if (canBeReplaced(view) && hasRoomAside(view)) {
+      view.account.givenUp = true;
+      setAside(view, reason);
+    }
+  }
+
   private void setAside(NodeView view) {
+    view.account.givenUp = view.account.hasBeenAside && isDoubted(view);
+    setAside(
+        view,
+        "is so far behind that its peers' writes wait for it (%d%% busy, %d ms to sync)"
+            .formatted(
+                view.strain().busyPercent(),
+                Objects.requireNonNull(view.report).syncNanos() / 1_000_000));
+  }
+
+  private void setAside(NodeView view, String reason) {
     Account account = view.account;
-    account.givenUp = account.hasBeenAside && isDoubted(view);
     account.hasBeenAside = true;
     account.onTrial = false;
     account.failedNanos = agenda.now();
@@ -297,10 +314,7 @@ public final class OverloadedMachines {
         view,
         Health.SLOW,
         view.isBusy() ? Event.Kind.NODE_SATURATED : Event.Kind.DISK_SLOW,
-        "is so far behind that its peers' writes wait for it (%d%% busy, %d ms to sync)"
-            .formatted(
-                view.strain().busyPercent(),
-                Objects.requireNonNull(view.report).syncNanos() / 1_000_000));
+        reason);
   }
 
   private boolean isDueATry(NodeView view) {

@@ -48,10 +48,16 @@ public final class LatePeers {
     return !late.isEmpty();
   }
 
+  /** Whether it is late for more than its present silence, which may be a single pause. */
+  public boolean isLasting(Link link) {
+    return link.isLate() && (link.isLossy() || link.lateness.isHabit(links.clock.turnNanos()));
+  }
+
   void onTick() {
     List<Integer> found = new ArrayList<>(0);
     for (Link link : links.all()) {
       link.loss.onTick(link.dialler.channel(), links.clock.turnNanos());
+      link.lateness.excuse(link.load(), links.timing.tickNanos());
       link.timeliness.isLate = link.isExpected() && isLate(link);
       if (link.timeliness.isLate) {
         found.add(link.peer());

@@ -1,5 +1,7 @@
 package dev.understudy.node.link;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * How long one peer's acks take, in any stream, and for what share of recent time they were late. A
  * peer that makes a habit of it would be taken back between two pauses, only to hold writes up at
@@ -27,6 +29,10 @@ public final class Lateness {
 
   private static final double RECOVERED_FACTOR = 2;
 
+  /** An excuse grows by at most this part of the time, so a pause's backlog excuses little. */
+  private static final int EXCUSE_DIVISOR = 16;
+
+  private long excusedNanos;
   private double share;
   private boolean isHabit;
   private long countedUntilNanos;
@@ -50,6 +56,16 @@ public final class Lateness {
     return (long) (TAIL_FACTOR * usualNanos) + MARGIN_NANOS;
   }
 
+  /** The queue that stands at the peer. Leading less shortens that, where being left out cannot. */
+  public long excusedNanos() {
+    return excusedNanos;
+  }
+
+  void excuse(PeerMessage.@Nullable Load told, long elapsedNanos) {
+    long queueNanos = told == null || told.primaries() == 0 ? 0 : 1000 * told.queueMicros();
+    excusedNanos = Math.min(queueNanos, excusedNanos + elapsedNanos / EXCUSE_DIVISOR);
+  }
+
   /** Takes an ack, and what those of that stream's other follower usually take, or 0. */
   public void onAck(long tookNanos, long otherNanos, long nowNanos) {
     if (quickestNanos == Long.MAX_VALUE) {
@@ -62,7 +78,9 @@ public final class Lateness {
     double weight =
         Math.min(1, (double) Math.min(nowNanos - ackedNanos, tailNanos) / USUAL_MEMORY_NANOS);
     usualNanos += weight * ((double) Math.min(tookNanos, tailNanos) - usualNanos);
-    othersNanos += weight * ((otherNanos == 0 ? usualNanos : (double) otherNanos) - othersNanos);
+    othersNanos +=
+        weight
+            * ((otherNanos == 0 ? usualNanos : (double) (otherNanos + excusedNanos)) - othersNanos);
     ackedNanos = nowNanos;
     double factor = isSlow ? RECOVERED_FACTOR : SLOW_FACTOR;
     isSlow = usualNanos > factor * othersNanos + (double) (quickestNanos + MARGIN_NANOS);

@@ -40,6 +40,7 @@ public final class Proposer {
   private final Member self;
   private @Nullable Proposal outstanding;
   private @Nullable Proposal previous;
+  private long proposedNanos;
   private long pausedUntilNanos;
   private long asksForLogKeeperAtNanos;
 
@@ -73,6 +74,9 @@ public final class Proposer {
     }
     if (settled != null) {
       previous = settled;
+      if (config.stream() != null && settled.kind() == Kind.MEMBERS) {
+        replica.node.changeTime.onAnswered(proposedNanos);
+      }
       // As a copy would that had been held up on its way to another manager.
       if (replica.node.parts.env().rarely("an outdated proposal arrives again")) {
         replica.node.parts.managers().propose(settled);
@@ -351,6 +355,7 @@ public final class Proposer {
             Kind.MEMBERS,
             members,
             new Proposal.Basis(floor, filling, unreported));
+    proposedNanos = replica.node.parts.clock().turnNanos();
     // Commits already wait for a candidate, so its admission is not put off.
     boolean admits = members.stream().anyMatch(member -> config.member(member.node()) == null);
     // Nor is anything of a stream, whose next proposal may be urgent.

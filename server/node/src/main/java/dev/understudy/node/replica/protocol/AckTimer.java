@@ -50,7 +50,8 @@ final class AckTimer {
     if (index != 0 && ackedIndex >= index) {
       long soonestNanos =
           Math.max(sentNanos + other.lateness.tailNanos(), clock.turnNanos() + other.tookNanos);
-      dueNanos = Math.min(dueNanos, soonestNanos + lateness.quickestNanos());
+      dueNanos =
+          Math.min(dueNanos, soonestNanos + lateness.quickestNanos() + lateness.excusedNanos());
     }
   }
 

@@ -9,9 +9,6 @@ import org.jspecify.annotations.Nullable;
  * without them, and goes on feeding them as learners. See journal/leaving-backups-out.md.
  */
 public final class LaggingBackups {
-  /** What it takes to leave a backup out and to take it back. */
-  private static final long COST_NANOS = 20_000_000;
-
   private final Primary primary;
 
   LaggingBackups(Primary primary) {
@@ -22,6 +19,15 @@ public final class LaggingBackups {
   public boolean areAny() {
     for (Follower follower : primary.followers) {
       if (follower.isRequired() && betterThan(follower) != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean isAnyLateByHabit() {
+    for (Follower follower : primary.followers) {
+      if (follower.isRequired() && primary.replica.node.links.latePeers.isLasting(follower.link)) {
         return true;
       }
     }
@@ -73,11 +79,16 @@ public final class LaggingBackups {
           && other.ackTimer.isPrompt()
           && !other.link.isLossy()
           && ((follower.link.isLate() && !other.link.isLate())
-              || follower.ackTimer.lateNanos() > other.link.lateness.tailNanos() + COST_NANOS)) {
+              || follower.ackTimer.lateNanos() > other.link.lateness.tailNanos() + costNanos())) {
         return other;
       }
     }
     return null;
+  }
+
+  /** What it takes to leave a backup out and to take it back. */
+  private long costNanos() {
+    return 2 * primary.replica.node.changeTime.nanos();
   }
 
   /** A new member owes no grace of its own, so none joins before this term's is over. */

@@ -1,6 +1,7 @@
 package dev.understudy.node.replica.protocol;
 
 import dev.understudy.node.link.Link;
+import dev.understudy.node.link.PeerMessage;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.report.ReportMessage;
@@ -40,6 +41,11 @@ final class LatePrimaries {
     Map<Case, List<Integer>> cases = new LinkedHashMap<>();
     for (int stream : node.ownership.streams()) {
       Replica replica = node.assignments.replica(stream);
+      Primary primary = replica == null ? null : replica.primary();
+      if (primary != null && primary.lagging.isAnyLateByHabit()) {
+        // A quiet stream gets no ticks, and would leave it out only once it had stalled a write.
+        primary.watch();
+      }
       int second = replica != null && couldSucceed(replica) ? seconder(replica) : NodeIds.NONE;
       if (replica != null && second != NodeIds.NONE) {
         Case found = new Case(replica.config().primary().node(), second);
@@ -65,6 +71,7 @@ final class LatePrimaries {
   private int seconder(Replica replica) {
     Config config = replica.config();
     int primary = config.primary().node();
+    Link late = node.links.to(primary);
     for (int holder : config.holderIds()) {
       if (holder != primary
           && NodeIds.machine(holder) != NodeIds.machine(node.self.node())
@@ -74,11 +81,26 @@ final class LatePrimaries {
             && !link.isLate()
             && !link.isLossy()
             && link.findsLate(primary)
-            && !link.findsLate(node.self.node())) {
+            && !link.findsLate(node.self.node())
+            && (node.links.latePeers.isLasting(late)
+                || (config.isComplete(holder) && couldBothTake(late, link)))) {
           return holder;
         }
       }
     }
     return NodeIds.NONE;
+  }
+
+  /**
+   * A pause may end at any moment, so it is not worth swamping a successor. One that leads far less
+   * than the primary is cold or slow, and the other would have to take all.
+   */
+  private boolean couldBothTake(Link late, Link second) {
+    return 2 * Math.min(node.primaries, primariesOf(second)) >= primariesOf(late);
+  }
+
+  private static int primariesOf(Link link) {
+    PeerMessage.Load told = link.load();
+    return told == null ? 0 : told.primaries();
   }
 }

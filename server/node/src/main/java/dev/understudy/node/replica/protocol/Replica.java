@@ -55,7 +55,6 @@ public final class Replica {
   private boolean removed;
   private boolean member;
   private boolean complete;
-  private boolean isLeftOut;
 
   public Replica(ReplicaHost node, Config config) {
     this.node = node;
@@ -147,7 +146,6 @@ public final class Replica {
     forEachPeer(config, Link::release);
     config = last;
     removed = true;
-    setLeftOut(false);
     endRoles();
     announce(Activity.REMOVED);
   }
@@ -155,10 +153,6 @@ public final class Replica {
   private void onConfigured(boolean newTerm) {
     member = config.member(node.self.node()) != null;
     complete = config.isComplete(node.self.node());
-    setLeftOut(
-        config.stream() != null
-            && config.former(node.self.node()) != null
-            && config.isHolder(node.self.node()));
     if (isNamed() && !node.divergences.holdsForgottenHistory(config)) {
       // Otherwise its own configuration is the only record of who else has that history.
       log.setNote(new StoredConfig(config).toBytes());
@@ -180,11 +174,6 @@ public final class Replica {
     if (role instanceof Primary primary) {
       primary.onConfigured();
     }
-  }
-
-  private void setLeftOut(boolean is) {
-    node.leftOut += Boolean.compare(is, isLeftOut);
-    isLeftOut = is;
   }
 
   /** If not, it only waits for leave to delete its copy. */

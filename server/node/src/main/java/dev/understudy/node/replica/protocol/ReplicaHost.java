@@ -14,6 +14,7 @@ import dev.understudy.node.replica.health.StoppedReplicas;
 import dev.understudy.node.replica.health.WorkMeter;
 import dev.understudy.node.replica.health.WriteDelay;
 import dev.understudy.node.replica.membership.Assignments;
+import dev.understudy.node.replica.membership.ChangeTime;
 import dev.understudy.node.replica.membership.EndedLogs;
 import dev.understudy.node.replica.membership.FailoverBacklog;
 import dev.understudy.node.replica.membership.LedLoads;
@@ -46,6 +47,7 @@ public final class ReplicaHost {
   public final Appends appends;
   public final WriteDelay writeDelay;
   public final WorkMeter work;
+  public final ChangeTime changeTime;
   public final CatchUps catchUps;
   final ReadBacks readBacks;
   final ReplaySlices replaySlices;
@@ -55,12 +57,12 @@ public final class ReplicaHost {
   public final WaitingPrimaries waiting = new WaitingPrimaries();
   final DiskTroubles disk = new DiskTroubles(this);
   final LatePrimaries latePrimaries = new LatePrimaries(this);
+  private final LastingLateness lastingLateness;
   final Owner owner;
 
   public IntConsumer onSuspected = peer -> {};
   boolean saturated;
   int primaries;
-  int leftOut;
 
   /** Set by a log keeper that takes no entry at all. It still answers takeovers. */
   public boolean isOverItsBound;
@@ -114,6 +116,8 @@ public final class ReplicaHost {
     heldHistories = new HeldHistories(parts);
     givenUp = new GivenUpGate(this);
     writeDelay = new WriteDelay(parts.clock());
+    changeTime = new ChangeTime(parts.clock());
+    lastingLateness = new LastingLateness(this);
     replaySlices = new ReplaySlices(parts.env());
     work = new WorkMeter(parts.clock());
     catchUps = owner.catchUps(writeDelay);
@@ -160,6 +164,7 @@ public final class ReplicaHost {
     assignments.reconsiderRelayed();
     waiting.onTick(nowNanos);
     latePrimaries.onTick(nowNanos);
+    lastingLateness.onTick(nowNanos);
     endedLogs.onTick(nowNanos);
   }
 
@@ -194,11 +199,6 @@ public final class ReplicaHost {
 
   public void alarm(int partition, String what) {
     parts.env().log(Environment.Level.ALARM, "partition " + partition + " " + what);
-  }
-
-  /** Whether the primaries of most of its other replicas do not wait for it. */
-  public boolean isMostlyLeftOut() {
-    return leftOut > 0 && 2 * leftOut > assignments.replicas().size() - primaries;
   }
 
   /** How many of its replicas it leads. */
