@@ -44,6 +44,7 @@ final class Gifts {
   private final Map<Integer, Long> askedNanos = new HashMap<>();
   private MoveRule.Giver giver = new MoveRule.Giver(new Load(0, 0, 0, 0), 0, 0, false, false);
   private long longSinceNanos;
+  private long givenUntilNanos;
 
   Gifts(ReplicaHost host, Map<Integer, Receiver> peers) {
     this.host = host;
@@ -64,6 +65,10 @@ final class Gifts {
             sum / Math.max(1, peers.size()),
             now - longSinceNanos >= STUCK_NANOS,
             isShedding);
+  }
+
+  boolean hasLatelyGiven(long now) {
+    return now < givenUntilNanos;
   }
 
   long usualWorkMicros() {
@@ -200,6 +205,7 @@ final class Gifts {
   private void give(Primary primary, Receiver to, List<Integer> partitions, long now) {
     partitions.add(primary.replica.partition);
     askedNanos.put(primary.replica.partition, now);
+    givenUntilNanos = now + ASKED_NANOS;
     to.onGiven(workOf(primary), now);
   }
 

@@ -1,15 +1,20 @@
 package dev.understudy.node.balance;
 
+import dev.understudy.log.NodeLog;
 import dev.understudy.node.link.PeerMessage;
 import java.util.Collection;
 
 /**
  * Asks peers that lead more for some of their primaries. It asks one at a time, so a node that has
- * returned or recovered shows what each step does to it before it takes the next.
+ * returned or recovered shows what each step does to it before it takes the next. Only what it
+ * has carried before, and lost to a stop, does it ask of all at once.
  */
 final class Invitations {
   private static final long SECOND_NANOS = 1_000_000_000L;
   private static final long STEP_NANOS = 400_000_000L;
+
+  /** A step must have ended before the next, or it would take too many and give them back. */
+  private static final int STEP_SYNCS = 8;
 
   /** The first primaries bring new code into use, and the compilers take a while to begin. */
   private static final long FIRST_STEPS_NANOS = SECOND_NANOS;
@@ -35,6 +40,8 @@ final class Invitations {
   /** That load may never come again. */
   private static final long DOUBT_NANOS = 300 * SECOND_NANOS;
 
+  private final Collection<Receiver> peers;
+  private final NodeLog log;
   private boolean isAsking;
   private long shedAtWorkMicros;
   private long doubtEndNanos;
@@ -45,30 +52,54 @@ final class Invitations {
   private int ledBefore;
   private int fewPrimaries;
 
+  /** The most that it has led since it was last too slow. */
+  private int carried;
+
+  Invitations(Collection<Receiver> peers, NodeLog log) {
+    this.peers = peers;
+    this.log = log;
+  }
+
   /** Takes what its peers lead, on average. */
   void onShed(long usualWorkMicros, long now) {
     shedAtWorkMicros = usualWorkMicros;
     doubtEndNanos = now + DOUBT_NANOS;
+    rest(now);
+  }
+
+  /** One stop does not make a node slow, but a second one so soon may. */
+  void onDeposed(long now) {
+    if (now < trialEndNanos) {
+      rest(now);
+    }
+  }
+
+  private void rest(long now) {
     if (now < trialEndNanos) {
       restNanos = Math.min(LONGEST_REST_NANOS, 2 * restNanos);
       trialEndNanos = 0;
     }
     dueNanos = now + restNanos;
+    carried = 0;
   }
 
   /** Comes at each tick at which calls here have lately waited no longer than elsewhere. */
-  void onCalm(int primaries, Collection<Receiver> peers, long usualWorkMicros, long now) {
-    if (primaries > ledBefore && primaries <= fewPrimaries) {
+  void onCalm(int primaries, long usualWorkMicros, long now) {
+    if (primaries > ledBefore && primaries > carried && primaries <= fewPrimaries) {
       dueNanos = Math.max(dueNanos, now + FIRST_STEPS_NANOS);
     }
     ledBefore = primaries;
     if (now < doubtEndNanos && usualWorkMicros < shedAtWorkMicros / LULL_DIVISOR) {
       dueNanos = Math.max(dueNanos, now + FIRST_REST_NANOS);
     }
-    if (now < dueNanos) {
-      return;
+    if (now >= dueNanos) {
+      dueNanos = now + STEP_NANOS + STEP_SYNCS * log.syncNanos();
+      carried = Math.max(carried, primaries);
+      ask(primaries, now);
     }
-    dueNanos = now + STEP_NANOS;
+  }
+
+  private void ask(int primaries, long now) {
     int most = primaries + 1 + primaries / (isAsking ? EVEN_DIVISOR : UNEVEN_DIVISOR);
     Receiver[] ahead =
         peers.stream().filter(peer -> peer.told().primaries() > most).toArray(Receiver[]::new);
@@ -77,12 +108,17 @@ final class Invitations {
       restNanos = now < trialEndNanos ? restNanos : FIRST_REST_NANOS;
       return;
     }
-    Receiver asked = ahead[Math.floorMod(turn++, ahead.length)];
-    fewPrimaries = asked.told().primaries() / FEW_DIVISOR;
     int all = primaries + peers.stream().mapToInt(peer -> peer.told().primaries()).sum();
     int mean = all / (peers.size() + 1);
-    int wanted = Math.min(asked.told().primaries() - mean, mean - primaries);
-    asked.link.send(new PeerMessage.Invitation(Math.max(1, wanted)));
+    int expected = primaries;
+    int asked = 0;
+    do {
+      Receiver peer = ahead[Math.floorMod(turn++, ahead.length)];
+      int wanted = Math.max(1, Math.min(peer.told().primaries() - mean, mean - expected));
+      peer.link.send(new PeerMessage.Invitation(wanted));
+      fewPrimaries = peer.told().primaries() / FEW_DIVISOR;
+      expected += wanted;
+    } while (++asked < ahead.length && expected < Math.min(carried, mean));
     trialEndNanos = now + TRIAL_NANOS;
   }
 }

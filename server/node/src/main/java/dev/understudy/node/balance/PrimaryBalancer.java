@@ -62,7 +62,7 @@ public final class PrimaryBalancer {
   private final ReplicaHost host;
   private final Map<Integer, Receiver> peers = new LinkedHashMap<>();
   private final Gifts gifts;
-  private final Invitations invitations = new Invitations();
+  private final Invitations invitations;
   private final StandingQueue standing = new StandingQueue();
   private Load announced = new Load(0, 0, -1, 0);
   private long tickedNanos;
@@ -80,6 +80,7 @@ public final class PrimaryBalancer {
     this.host = host;
     parts = host.parts;
     gifts = new Gifts(host, peers);
+    invitations = new Invitations(peers.values(), parts.log());
     tickedNanos = parts.env().nanos();
   }
 
@@ -90,6 +91,9 @@ public final class PrimaryBalancer {
     Load own = measure(elapsedNanos, now);
     if (parts.switchboard().level() < Levels.THIRD) {
       return;
+    }
+    if (own.primaries() < announced.primaries() && !gifts.hasLatelyGiven(now)) {
+      invitations.onDeposed(now);
     }
     if (differs(own, announced)) {
       announced = own;
@@ -107,7 +111,7 @@ public final class PrimaryBalancer {
     if (dueShare > 0 && now - steppedNanos >= STEP_NANOS) {
       shed(now);
     } else if (arrears == 0) {
-      invitations.onCalm(own.primaries(), peers.values(), gifts.usualWorkMicros(), now);
+      invitations.onCalm(own.primaries(), gifts.usualWorkMicros(), now);
     }
     for (Receiver peer : peers.values()) {
       int wanted = peer.link.takeInvitation();
