@@ -12,12 +12,10 @@ import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.manager.state.NodeRecord;
 import dev.understudy.protocol.CommitWaits;
 import dev.understudy.protocol.Config;
-import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.LaterCalls;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.PartitionLoad;
-import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.Standby;
@@ -45,9 +43,6 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,11 +58,11 @@ public final class StatusView {
       "the last node with the state has no room to keep more log for the others";
   public static final String REPLICAS_MISSING = " of its replicas missing";
 
-  private static final String MANAGERS_STAND_STILL =
+  static final String MANAGERS_STAND_STILL =
       "the managers can save no decision, so nothing fails over: too few of them have a disk that"
           + " takes writes and reach the leader";
 
-  private static final int SAMPLE = 50;
+  static final int SAMPLE = 50;
 
   private final ClusterState state;
   private final Raft raft;
@@ -147,7 +142,7 @@ public final class StatusView {
         copies.stream().limit(SAMPLE).toList(),
         hotPartitions(),
         machinesOf(waits.stream()).limit(OperatorMessage.MAX_PAGE).toList(),
-        warnings(unavailable, waits, count(lackingMachine.stream()), unsettled),
+        new StatusWarnings(this, state, raft, fleet, planner, builds).of(unavailable, waits, count(lackingMachine.stream()), unsettled),
         state.level(),
         laterCalls(),
         disks.total(),
@@ -171,7 +166,7 @@ public final class StatusView {
         .toList();
   }
 
-  private Standby standby() {
+  Standby standby() {
     return state.entries().stream().map(this::standbyOf).reduce(Standby.NONE, Standby::plus);
   }
 
@@ -186,7 +181,7 @@ public final class StatusView {
     return said.after(fleet.stalenessNanos(view) / 1_000_000);
   }
 
-  private LaterCalls laterCalls() {
+  LaterCalls laterCalls() {
     return liveReports()
         .map(ReportMessage.Report::laterCalls)
         .reduce(LaterCalls.NONE, LaterCalls::plus);
@@ -199,7 +194,7 @@ public final class StatusView {
         .filter(Objects::nonNull);
   }
 
-  private DiskView disks() {
+  DiskView disks() {
     DiskView disks = new DiskView();
     for (NodeEntry entry : state.entries()) {
       ReportMessage.Report report = reportOf(entry.record().node());
@@ -266,7 +261,7 @@ public final class StatusView {
         : recorded;
   }
 
-  private boolean isUpButUnheard(int node) {
+  boolean isUpButUnheard(int node) {
     NodeView view = fleet == null ? null : fleet.find(node);
     return fleet != null && view != null && view.health().isAlive() && fleet.isMute(view);
   }
@@ -295,45 +290,20 @@ public final class StatusView {
                 .toList());
   }
 
-  private boolean hasFullLogKeeper(Config config) {
+  boolean hasFullLogKeeper(Config config) {
     return config.hasLogKeeper()
         && fleet != null
         && config.members().stream()
             .anyMatch(each -> each.isLogKeeper() && LogKeepers.isFull(fleet.view(each.node())));
   }
 
-  private boolean hasFullLastNode(Config config) {
+  boolean hasFullLastNode(Config config) {
     if (fleet == null || !config.keepsAllOfItsLog() || config.primary().equals(Member.NOBODY)) {
       return false;
     }
     ReportMessage.Report report = fleet.view(config.primary().node()).report();
     DiskUse disk = report == null ? null : report.disk();
     return disk != null && disk.keepsTooMuchLog();
-  }
-
-  private List<String> warningsOfOneCopy(List<Config> unsettled) {
-    List<String> warnings = new ArrayList<>();
-    BiConsumer<Predicate<Config>, String> count =
-        (test, text) -> {
-          int partitions = count(unsettled.stream().filter(test));
-          if (partitions > 0) {
-            warnings.add(partitions + " partitions " + text);
-          }
-        };
-    count.accept(
-        this::hasFullLogKeeper,
-        "refuse writes: " + KEPT_LOG_IS_FULL + ". Start or add a node, or raise kept_log_bytes");
-    count.accept(
-        this::hasFullLastNode,
-        "refuse writes: " + LAST_LOG_IS_FULL + ". Start or add a node, or enlarge that disk");
-    count.accept(
-        config -> planner != null && planner.logKeepers().isAwaitedBy(config),
-        "have writes that wait for a second disk: another node, or a manager that is on another"
-            + " host than their primary and can dial it");
-    count.accept(config -> config.solo() == Config.Solo.TAKEN, "save writes on ONE disk");
-    count.accept(
-        Config::keepsAllOfItsLog, "have their state on ONE disk, and a stand-in logs their writes");
-    return warnings;
   }
 
   OperatorMessage.Nodes nodes(OperatorMessage.AskNodes ask) {
@@ -426,7 +396,7 @@ public final class StatusView {
   }
 
   /** A report counts only while its connection lasts. */
-  private ReportMessage.@Nullable Report reportOf(int node) {
+  ReportMessage.@Nullable Report reportOf(int node) {
     NodeView view = fleet == null ? null : fleet.find(node);
     return view == null || fleet == null || fleet.link(view) == null ? null : view.report();
   }
@@ -453,7 +423,7 @@ public final class StatusView {
             || Collections.binarySearch(report.restoring(), config.partition()) >= 0);
   }
 
-  private int restoring() {
+  int restoring() {
     return state.entries().stream().mapToInt(entry -> closedOn(entry.record().node())).sum();
   }
 
@@ -550,149 +520,6 @@ public final class StatusView {
       }
     }
     return hottest.stream().sorted(byLoad.reversed()).toList();
-  }
-
-  private List<String> warnings(
-      List<Config> unavailable,
-      List<PartitionWait> waits,
-      int lackingMachine,
-      List<Config> unsettled) {
-    List<String> warnings = new ArrayList<>();
-    if (!state.hasPlan()) {
-      warnings.add("no manager has been told to create the cluster");
-    } else if (!state.isLaidOut()) {
-      warnings.add(
-          state.entries().size()
-              + " of "
-              + state.plan().expectedNodes()
-              + " nodes have registered");
-      if (state.plan().streams() > 0) {
-        warnings.add("the setting streams needs a build with feature level 3 on every machine");
-      }
-      if (raft.epoch() == 0 && state.entries().size() < state.plan().expectedNodes()) {
-        warnings.add(
-            "this cluster is new; if the nodes hold one whose managers lost their disks, run `understudy rebuild-managers`");
-      }
-    }
-    if (raft.isUnableToCommit()) {
-      warnings.add(MANAGERS_STAND_STILL);
-    }
-    for (PartitionWait.Cause cause : PartitionWait.Cause.values()) {
-      List<PartitionWait> alike = waits.stream().filter(wait -> wait.cause() == cause).toList();
-      if (!alike.isEmpty()) {
-        PartitionWait all =
-            new PartitionWait(
-                cause, alike.stream().flatMap(wait -> wait.absent().stream()).toList());
-        int partitions =
-            count(
-                IntStream.range(0, waits.size())
-                    .filter(i -> waits.get(i).cause() == cause)
-                    .mapToObj(unavailable::get));
-        warnings.add(partitions + " partitions are unavailable: " + all.describe());
-      }
-    }
-    List<Integer> unheard =
-        state.entries().stream()
-            .map(entry -> entry.record().node())
-            .filter(this::isUpButUnheard)
-            .toList();
-    if (!unheard.isEmpty()) {
-      warnings.add(
-          MachineNames.of(unheard, ", ")
-              + " count as up, as no peer misses them, but do not answer the managers");
-    }
-    if (lackingMachine > 0) {
-      warnings.add(
-          lackingMachine
-              + " partitions take no writes until a second machine is up and has their state, as min_copies is 2");
-    }
-    int restoring = restoring();
-    Standby standby = standby();
-    warnings.addAll(standby.warnings(state.role().successor()));
-    warnings.addAll(state.role().warnings());
-    if (standby.following() > 0 && state.role().isGivenUp()) {
-      warnings.add(
-          "this standby has been given up, and cannot be promoted. If `restore --give-up` was interrupted, run it again");
-    }
-    if (standby.following() > 0 && restoring < state.plan().partitions()) {
-      warnings.add(
-          "the standby's lag leaves out %d partitions that are not following now"
-              .formatted(state.plan().partitions() - restoring));
-    }
-    if (restoring > 0 && standby.following() + standby.sealed() == 0) {
-      warnings.add(
-          restoring
-              + " partitions are closed by a restore. If it has stopped, run `restore` again, or"
-              + " `restore --give-up`");
-    }
-    warnings.addAll(disks().warnings());
-    warnings.addAll(Rollout.warnings(state));
-    warnings.addAll(laterCalls().warnings());
-    warnings.addAll(Rollout.heldBack(state, this::reportOf));
-    warnings.addAll(spreadWarnings());
-    if (fleet != null) {
-      fleet.zoneOutages().warnings().limit(SAMPLE / 5).forEach(warnings::add);
-    }
-    if (builds != null) {
-      warnings.addAll(builds.warnings());
-    }
-    warnings.addAll(warningsOfOneCopy(unsettled));
-    if (planner != null) {
-      planner.cutPairs().warnings().limit(SAMPLE / 5).forEach(warnings::add);
-      planner.closedPorts().warnings().limit(SAMPLE / 5).forEach(warnings::add);
-    }
-    for (NodeEntry entry : state.entries()) {
-      ReportMessage.Report report = reportOf(entry.record().node());
-      if (report != null) {
-        report.stopped().stream()
-            .limit(Math.max(0, SAMPLE - warnings.size()))
-            .forEach(each -> warnings.add(Resumptions.warning(state, entry.record().node(), each)));
-      }
-      if (report != null && report.diskStopped() && warnings.size() < SAMPLE) {
-        warnings.add(
-            NodeIds.processName(entry.record().node())
-                + " last said that its disk takes no writes. If that is full, free space and do not"
-                + " run `recover`: the node comes back by itself, with all its writes");
-      }
-      if (report != null
-          && report.copies().stream().anyMatch(CopyProgress::stuck)
-          && warnings.size() < SAMPLE) {
-        warnings.add(
-            NodeIds.processName(entry.record().node())
-                + " cannot fetch or store its copies: check its free space, and that it can dial other nodes");
-      }
-      if (report != null && !report.diverged().isEmpty() && warnings.size() < SAMPLE) {
-        warnings.add(
-            NodeIds.processName(entry.record().node())
-                + " keeps committed writes that conflict with the primary's, in partitions "
-                + report.diverged().stream().limit(SAMPLE).map(this::partitionsOf).toList());
-      }
-    }
-    return warnings;
-  }
-
-  private PartitionRanges partitionsOf(int number) {
-    return state.hasConfig(number) ? state.config(number).partitions() : PartitionRanges.of(number);
-  }
-
-  private List<String> spreadWarnings() {
-    if (!state.isLaidOut()) {
-      return List.of();
-    }
-    List<Rack> racks =
-        state.entries().stream()
-            .map(NodeEntry::record)
-            .filter(node -> !node.draining())
-            .map(NodeRecord::rack)
-            .toList();
-    List<Integer> managerZones =
-        raft.seats().stream().filter(Seat::voter).map(raft::zoneOf).toList();
-    List<String> warnings =
-        new ArrayList<>(SpreadWarnings.of(racks, managerZones, state.plan().replicas()));
-    warnings.addAll(
-        SpreadWarnings.ofPartitions(
-            racks, state.placement(), number -> partitionsOf(number).size()));
-    return warnings;
   }
 
   /** Partitions that have a primary, but refuse every call until an operator resumes them. */
