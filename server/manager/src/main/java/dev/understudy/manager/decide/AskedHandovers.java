@@ -51,6 +51,8 @@ final class AskedHandovers {
       facts.fleet.overloadedMachines().onShed(facts.view(asking));
     }
     if (started > 0) {
+      boolean sheds = request.waitMillis() > 0;
+      facts.state.placement().setHasShed(sheds ? asking.node() : to.node(), sheds);
       notes.add(facts.view(asking), to, started, request.waitMillis());
     }
   }

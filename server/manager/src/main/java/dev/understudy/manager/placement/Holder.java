@@ -18,7 +18,8 @@ final class Holder {
 
   static final Comparator<Holder> FITTEST_TO_LEAD_FIRST =
       Comparator.<Holder>comparingInt(holder -> holder.isUp() ? 0 : 1)
-          .thenComparingDouble(Holder::growthWithOneMore);
+          .thenComparingDouble(Holder::growthWithOneMore)
+          .thenComparingInt(holder -> holder.primaries);
 
   final int id;
   final List<Copyset> copysets = new ArrayList<>();
@@ -33,8 +34,8 @@ final class Holder {
   /** How many it led a moment ago, up to an even share. */
   int carried;
 
-  /** What it is presumed to be able to carry beyond that. */
-  double presumed = 0.25;
+  /** Whether it leads so few because it could not carry more. Another could take one more. */
+  boolean hasShed;
 
   /** What the calls that it leads take, in microseconds a second. */
   double load;
@@ -64,7 +65,7 @@ final class Holder {
    * primaries in proportion to what each has shown that it can carry.
    */
   private double growthWithOneMore() {
-    return (primaries - carried + 1) / (carried + presumed);
+    return (primaries - carried + 1.0) / (hasShed ? carried : carried + 1);
   }
 
   /** See {@link Crowding}. */

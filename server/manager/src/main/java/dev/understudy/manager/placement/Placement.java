@@ -29,8 +29,6 @@ public final class Placement {
     DRAINING
   }
 
-  private static final int FEW_PRIMARIES = 3;
-
   private final Holdings holdings;
   private final HolderChoice choice;
   private final LoadMoves loadMoves;
@@ -104,9 +102,12 @@ public final class Placement {
     int even = holdings.partitions() / Math.max(1, holdings.racks.nodes());
     for (Holder node : holdings.nodes()) {
       node.carried = Math.min(node.primaries, even);
-      // Where each has only a few, a healthy node too may lead none.
-      node.presumed = even <= FEW_PRIMARIES ? 1 : 0.25;
     }
+  }
+
+  /** Notes that a node has given primaries away for its wait, or has since asked for some. */
+  public void setHasShed(int node, boolean hasShed) {
+    holdings.node(node).hasShed = hasShed;
   }
 
   /** Takes what a node last said of its disk, which is null if that does not tell its space. */
