@@ -71,7 +71,18 @@ class HotKeyTest {
 
   @Test
   void aPopularKeyThatItsNodeHasTimeForBuildsNoBacklog() {
+    assertBuildsNoBacklog(25, 100);
+  }
+
+  @Test
+  void norDoesAFarBusierOneOnAQuickMachine() {
+    assertBuildsNoBacklog(80, 20);
+  }
+
+  private void assertBuildsNoBacklog(int callsEachMilli, int processorPercent) {
     try (Story story = new Story(1)) {
+      story.nodes().forEach(node -> node.scaleProcessorTime(processorPercent));
+      story.client.machine.scaleProcessorTime(processorPercent);
       byte[] unread = story.inbox.contract().method("unread").encode(Story.USER);
       String other =
           IntStream.range(0, 1000)
@@ -82,7 +93,7 @@ class HotKeyTest {
               .orElseThrow();
       int sent = 0;
       for (int millis = 0; millis < 3000; millis++) {
-        for (int call = 0; call < 25; call++, sent++) {
+        for (int call = 0; call < callsEachMilli; call++, sent++) {
           story.client.client.read(Story.USER, unread, (outcome, body) -> answers++);
         }
         story.client.send("unread", other);

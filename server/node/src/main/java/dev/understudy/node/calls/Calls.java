@@ -112,7 +112,7 @@ public final class Calls {
     relay.onTick();
     shares.onHeld(replicas.heldWrites());
     shares.onTick(parts.state().queueNanos(), parts.env().nanos());
-    replicas.gauge().onCallWait(shares.waitNanos());
+    replicas.gauge().onCallWait(Math.max(shares.waitNanos(), floodGate.waitNanos()));
     floodGate.onTick(
         replicas.gauge().busyPercent(),
         hotKeys.floodedPartitions().mapToLong(replicas::ownQueueNanos).max().orElse(0));

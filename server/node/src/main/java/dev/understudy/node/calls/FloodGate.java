@@ -15,8 +15,13 @@ final class FloodGate {
   /** A fraction of what a worker does in a step. See journal/hot-keys.md. */
   private static final int LEAST_STEP_COST = 16;
 
-  /** About half of it. With more, a few large calls held up the other keys of their partition. */
-  private static final int MOST_STEP_COST = 48;
+  /**
+   * About half of it. More slows the other keys of the partition by some milliseconds, so it is
+   * only for a key that has fallen behind, and never for bytes.
+   */
+  private static final int GENTLE_STEP_COST = 48;
+
+  private static final int MOST_STEP_COST = 1024;
 
   /** Beyond this share of the busiest thread, in percent, the others' calls begin to queue. */
   private static final int BUSY_PERCENT = 80;
@@ -38,7 +43,7 @@ final class FloodGate {
 
   private final Environment env;
   private final NodeClock clock;
-  private final ArrayDeque<Deferred> waiting = new ArrayDeque<>(0);
+  private final ArrayDeque<Held> waiting = new ArrayDeque<>(0);
   private long waitingBytes;
   private long aloneFromNanos;
   private long steppedNanos;
@@ -46,6 +51,11 @@ final class FloodGate {
   private boolean stepping;
   private double stepCost = LEAST_STEP_COST;
   private boolean hasHeldBack;
+
+  /** A long turn lets many calls in at once, which is no backlog unless the next finds it too. */
+  private long lastQueueNanos;
+
+  private record Held(Deferred call, long sinceNanos) {}
 
   FloodGate(Environment env, NodeClock clock) {
     this.env = env;
@@ -56,15 +66,23 @@ final class FloodGate {
   void onTick(int busyPercent, long queueNanos) {
     if (clock.turnNanos() - steppedNanos > FORGOTTEN_NANOS) {
       stepCost = LEAST_STEP_COST;
-    } else if (queueNanos > STEP_NANOS) {
+    } else if (Math.min(queueNanos, lastQueueNanos) > STEP_NANOS) {
       // The backlog must stay here, where the other keys of its partition pass it.
       stepCost = Math.max(LEAST_STEP_COST, stepCost / 2);
     } else if (busyPercent > BUSY_PERCENT) {
       stepCost = Math.max(LEAST_STEP_COST, FALL * stepCost);
-    } else if (hasHeldBack) {
+    } else if (waitNanos() > Shares.QUEUE_NANOS) {
       stepCost = Math.min(MOST_STEP_COST, RISE * stepCost);
+    } else if (hasHeldBack && stepCost < GENTLE_STEP_COST) {
+      stepCost = Math.min(GENTLE_STEP_COST, RISE * stepCost);
     }
     hasHeldBack = false;
+    lastQueueNanos = queueNanos;
+  }
+
+  /** How long a call that comes now is held back. */
+  long waitNanos() {
+    return waiting.isEmpty() ? 0 : clock.turnNanos() - waiting.element().sinceNanos;
   }
 
   void onOtherCall() {
@@ -83,7 +101,7 @@ final class FloodGate {
 
   /** Takes a call whose size is its cost. */
   void add(Deferred call) {
-    waiting.add(call);
+    waiting.add(new Held(call, clock.turnNanos()));
     waitingBytes += call.heldBytes();
     if (!stepping) {
       credit = Math.min(credit + earned(), (long) (MOST_SAVED_STEPS * stepCost));
@@ -103,7 +121,8 @@ final class FloodGate {
       releaseAll();
     }
     while (credit > 0 && !waiting.isEmpty()) {
-      credit -= waiting.element().size();
+      int bytesCost = waiting.element().call.size() - 1;
+      credit -= 1 + (long) (bytesCost * Math.max(1, stepCost / GENTLE_STEP_COST));
       release();
     }
     stepping = !waiting.isEmpty();
@@ -121,7 +140,7 @@ final class FloodGate {
   }
 
   private void release() {
-    Deferred call = waiting.remove();
+    Deferred call = waiting.remove().call;
     waitingBytes -= call.heldBytes();
     call.start().run();
   }
