@@ -142,7 +142,8 @@ public final class StatusView {
         copies.stream().limit(SAMPLE).toList(),
         hotPartitions(),
         machinesOf(waits.stream()).limit(OperatorMessage.MAX_PAGE).toList(),
-        new StatusWarnings(this, state, raft, fleet, planner, builds).of(unavailable, waits, count(lackingMachine.stream()), unsettled),
+        new StatusWarnings(this, state, raft, fleet, planner, builds)
+            .of(unavailable, waits, count(lackingMachine.stream()), unsettled),
         state.level(),
         laterCalls(),
         disks.total(),

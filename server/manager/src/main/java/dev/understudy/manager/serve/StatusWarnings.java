@@ -30,7 +30,13 @@ final class StatusWarnings {
   private final @Nullable Planner planner;
   private final @Nullable Builds builds;
 
-  StatusWarnings(StatusView view, ClusterState state, Raft raft, @Nullable Fleet fleet, @Nullable Planner planner, @Nullable Builds builds) {
+  StatusWarnings(
+      StatusView view,
+      ClusterState state,
+      Raft raft,
+      @Nullable Fleet fleet,
+      @Nullable Planner planner,
+      @Nullable Builds builds) {
     this.view = view;
     this.state = state;
     this.raft = raft;
@@ -152,7 +158,10 @@ final class StatusWarnings {
         warnings.add(
             NodeIds.processName(entry.record().node())
                 + " keeps committed writes that conflict with the primary's, in partitions "
-                + report.diverged().stream().limit(StatusView.SAMPLE).map(this::partitionsOf).toList());
+                + report.diverged().stream()
+                    .limit(StatusView.SAMPLE)
+                    .map(this::partitionsOf)
+                    .toList());
       }
     }
     return warnings;
@@ -193,10 +202,14 @@ final class StatusWarnings {
         };
     count.accept(
         view::hasFullLogKeeper,
-        "refuse writes: " + StatusView.KEPT_LOG_IS_FULL + ". Start or add a node, or raise kept_log_bytes");
+        "refuse writes: "
+            + StatusView.KEPT_LOG_IS_FULL
+            + ". Start or add a node, or raise kept_log_bytes");
     count.accept(
         view::hasFullLastNode,
-        "refuse writes: " + StatusView.LAST_LOG_IS_FULL + ". Start or add a node, or enlarge that disk");
+        "refuse writes: "
+            + StatusView.LAST_LOG_IS_FULL
+            + ". Start or add a node, or enlarge that disk");
     count.accept(
         config -> planner != null && planner.logKeepers().isAwaitedBy(config),
         "have writes that wait for a second disk: another node, or a manager that is on another"

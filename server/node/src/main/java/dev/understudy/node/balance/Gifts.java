@@ -42,7 +42,7 @@ final class Gifts {
   private final ReplicaHost host;
   private final Map<Integer, Receiver> peers;
   private final Map<Integer, Long> askedNanos = new HashMap<>();
-  private MoveRule.Giver giver = new MoveRule.Giver(new Load(0, 0, 0, 0), 0, 0, false, false);
+  private MoveRule.Giver giver = new MoveRule.Giver(new Load(0, 0, 0, 0, 0), 0, 0, false, false);
   private long longSinceNanos;
   private long givenUntilNanos;
 

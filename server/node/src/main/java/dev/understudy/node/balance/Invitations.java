@@ -6,8 +6,8 @@ import java.util.Collection;
 
 /**
  * Asks peers that lead more for some of their primaries. It asks one at a time, so a node that has
- * returned or recovered shows what each step does to it before it takes the next. Only what it
- * has carried before, and lost to a stop, does it ask of all at once.
+ * returned or recovered shows what each step does to it before it takes the next. Only what it has
+ * carried before, and lost to a stop, does it ask of all at once.
  */
 final class Invitations {
   private static final long SECOND_NANOS = 1_000_000_000L;
@@ -22,8 +22,10 @@ final class Invitations {
   /** A step is among the first while the node leads less than this part of what a peer does. */
   private static final int FEW_DIVISOR = 8;
 
-  /** If it sheds within this time after it has asked, it has asked for too much. */
+  /** If it sheds within this time after it has been given some, it has asked for too much. */
   private static final long TRIAL_NANOS = 5 * SECOND_NANOS;
+
+  private static final long SECOND_STOP_NANOS = SECOND_NANOS;
 
   private static final long FIRST_REST_NANOS = 2 * SECOND_NANOS;
   private static final long LONGEST_REST_NANOS = 32 * SECOND_NANOS;
@@ -69,7 +71,7 @@ final class Invitations {
 
   /** One stop does not make a node slow, but a second one so soon may. */
   void onDeposed(long now) {
-    if (now < trialEndNanos) {
+    if (now < trialEndNanos - TRIAL_NANOS + SECOND_STOP_NANOS) {
       rest(now);
     }
   }
@@ -88,6 +90,7 @@ final class Invitations {
     if (primaries > ledBefore && primaries > carried && primaries <= fewPrimaries) {
       dueNanos = Math.max(dueNanos, now + FIRST_STEPS_NANOS);
     }
+    trialEndNanos = primaries > ledBefore && isAsking ? now + TRIAL_NANOS : trialEndNanos;
     ledBefore = primaries;
     if (now < doubtEndNanos && usualWorkMicros < shedAtWorkMicros / LULL_DIVISOR) {
       dueNanos = Math.max(dueNanos, now + FIRST_REST_NANOS);
@@ -119,6 +122,5 @@ final class Invitations {
       fewPrimaries = peer.told().primaries() / FEW_DIVISOR;
       expected += wanted;
     } while (++asked < ahead.length && expected < Math.min(carried, mean));
-    trialEndNanos = now + TRIAL_NANOS;
   }
 }

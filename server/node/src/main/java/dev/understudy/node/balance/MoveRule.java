@@ -6,8 +6,10 @@ import dev.understudy.node.link.PeerMessage.Load;
  * Judges the move of some work from one node's primaries to another's. A node's load is the share
  * of its busiest thread. The journal's one-rule-for-slow-machines.md has the reasons for the
  * numbers.
+ *
+ * @param recentLoad the receiver's highest of the last seconds
  */
-record MoveRule(Giver giver, Load to) {
+record MoveRule(Giver giver, Load to, double recentLoad) {
   /** Batches make a busy thread's share misleading, so beyond this only its queue counts. */
   private static final double MOST_TRUSTED_LOAD = 0.8;
 
@@ -16,7 +18,7 @@ record MoveRule(Giver giver, Load to) {
 
   private static final double MARGIN_SHARE = 0.25;
 
-  private static final double IDLE_SPREAD_MILLIS = 0.5;
+  private static final double IDLE_SPREAD_MILLIS = 0.25;
 
   /** Enough for a node that is still nearly full to go on shedding, and slowly. */
   private static final double MOST_FEARED_MILLIS = 35;
@@ -83,7 +85,8 @@ record MoveRule(Giver giver, Load to) {
     double after = load(to) + cost(workMicros);
     return new MoveRule(
                     new Giver(to, to.queueMicros(), giver.usualWorkMicros, false, false),
-                    giver.load)
+                    giver.load,
+                    load(giver.load))
                 .gainMillis(0)
             < 0
         && to.queueMicros() < SHORT_QUEUE_MICROS
@@ -105,14 +108,22 @@ record MoveRule(Giver giver, Load to) {
    * leave the others partly idle. Those would be as busy with the same work.
    */
   private double chanceMillis() {
+    double load = Math.max(recentLoad, Math.max(load(to), to.latestBusyPercent() / 100.0));
     double work = workAfter(0);
-    return spreadMillis(load(to) / (work > LEAST_WORK_BY_CHANCE ? Math.min(1, work) : 1));
+    if (getsMoreDone()) {
+      return spreadMillis(load / work);
+    }
+    return spreadMillis(work > LEAST_WORK_BY_CHANCE ? load / Math.min(1, work) : load);
   }
 
-  /** How far the queues of equal nodes differ: 4 ms at half the load, and 60 at four fifths. */
+  private boolean getsMoreDone() {
+    return workAfter(0) > 1 / CLEARLY_LESS_WORK;
+  }
+
+  /** How far the queues of equal nodes differ: 4 ms at half the load, and 150 at three quarters. */
   private static double spreadMillis(double load) {
-    double idle = Math.max(0.01, 1 - load);
-    return IDLE_SPREAD_MILLIS / (idle * idle * idle);
+    double room = Math.max(0.01, 1 - load / FULL_LOAD);
+    return IDLE_SPREAD_MILLIS / (room * room * room);
   }
 
   /**
@@ -123,7 +134,7 @@ record MoveRule(Giver giver, Load to) {
     return giver.isStuck
         && to.queueMicros()
             < Math.min(LONG_QUEUE_MICROS, giver.load.queueMicros() / SHORTER_DIVISOR)
-        && (workAfter(0) > 1 / CLEARLY_LESS_WORK || workAfter(workMicros) <= LEAST_WORK_BY_CHANCE)
+        && (getsMoreDone() || workAfter(workMicros) <= LEAST_WORK_BY_CHANCE)
         && cost(workMicros) <= SMALL_COST;
   }
 

@@ -50,6 +50,12 @@ public final class PrimaryBalancer {
   /** A pause that is over is no queue, so a longer wait counts only if it goes on. */
   private static final long MOST_SUDDEN_NANOS = 100_000_000L;
 
+  /** A node whose loop stands still for more of its time would be as slow as before. */
+  private static final double MOST_LOST_SHARE = 0.1;
+
+  private static final long USUAL_TURN_NANOS = 4_000_000;
+  private static final double LOST_SPAN_NANOS = 1e9;
+
   /** Each step looks at all that the node leads. */
   private static final long STEP_NANOS = 50_000_000L;
 
@@ -64,12 +70,13 @@ public final class PrimaryBalancer {
   private final Gifts gifts;
   private final Invitations invitations;
   private final StandingQueue standing = new StandingQueue();
-  private Load announced = new Load(0, 0, -1, 0);
+  private Load announced = new Load(0, 0, 0, -1, 0);
   private long tickedNanos;
   private long steppedNanos;
   private long troubledNanos;
   private long gainSinceNanos = NEVER;
   private double queueNanos;
+  private double lostShare;
   private double arrears;
   private boolean isShedding;
 
@@ -110,7 +117,7 @@ public final class PrimaryBalancer {
         host.work.waits.hasAWriteComeSince(now - elapsedNanos - WRITES_NANOS));
     if (dueShare > 0 && now - steppedNanos >= STEP_NANOS) {
       shed(now);
-    } else if (arrears == 0) {
+    } else if (arrears == 0 && lostShare < MOST_LOST_SHARE) {
       invitations.onCalm(own.primaries(), gifts.usualWorkMicros(), now);
     }
     for (Receiver peer : peers.values()) {
@@ -125,6 +132,9 @@ public final class PrimaryBalancer {
   private Load measure(long elapsedNanos, long now) {
     long tickNanos = parts.timing().tickNanos();
     long lateNanos = Math.max(0, elapsedNanos - tickNanos);
+    double lost =
+        (double) Math.max(0, lateNanos - USUAL_TURN_NANOS) / (double) Math.max(1, elapsedNanos);
+    lostShare += (1 - Math.exp(-(double) elapsedNanos / LOST_SPAN_NANOS)) * (lost - lostShare);
     long waitNanos =
         Math.max(lateNanos + host.work.waits.takeMeanNanos(now), host.links.gauge.backlogNanos());
     int passes = host.links.gauge.isLoopRestless() ? PASSES : 1;
@@ -135,6 +145,7 @@ public final class PrimaryBalancer {
     return new Load(
         (long) (queueNanos / 1000),
         host.links.gauge.busyPercent(),
+        host.links.gauge.latestBusyPercent(),
         host.primaries(),
         host.work.microsPerSecond());
   }
@@ -143,6 +154,7 @@ public final class PrimaryBalancer {
   private static boolean differs(Load one, Load other) {
     return one.primaries() != other.primaries()
         || Math.abs(one.busyPercent() - other.busyPercent()) >= 3
+        || Math.abs(one.latestBusyPercent() - other.latestBusyPercent()) >= 10
         || differ(one.queueMicros(), other.queueMicros())
         || differ(one.workMicros(), other.workMicros());
   }

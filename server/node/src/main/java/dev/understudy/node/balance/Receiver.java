@@ -10,6 +10,9 @@ import dev.understudy.node.link.PeerMessage.Load;
 final class Receiver {
   private static final double FADE_NANOS = 500e6;
 
+  /** Callers that wait for their answers leave every peer idle while one node stalls. */
+  private static final double LOAD_FADE_NANOS = 8e9;
+
   /** By then a peer's own figures show what it has been given. */
   private static final long SHOWN_NANOS = 400_000_000L;
 
@@ -17,6 +20,7 @@ final class Receiver {
   private Load told;
   private double queueMicros;
   private double lateMicros;
+  private double recentLoad;
   private long givenNanos;
   private long givenWorkMicros;
   private int givenPrimaries;
@@ -32,6 +36,8 @@ final class Receiver {
     double kept = Math.exp(-(double) elapsedNanos / FADE_NANOS);
     lateMicros = Math.max(kept * lateMicros, (double) overdueNanos / 1000);
     queueMicros = Math.max(kept * queueMicros, (double) told.queueMicros());
+    recentLoad *= Math.exp(-(double) elapsedNanos / LOAD_FADE_NANOS);
+    recentLoad = Math.max(recentLoad, told.busyPercent() / 100.0);
     if (now - givenNanos >= SHOWN_NANOS) {
       givenWorkMicros = 0;
       givenPrimaries = 0;
@@ -55,10 +61,11 @@ final class Receiver {
     Load expected =
         new Load(
             (long) Math.max(queueMicros, lateMicros),
-            new MoveRule(giver, told).busyPercentWith(givenWorkMicros),
+            new MoveRule(giver, told, recentLoad).busyPercentWith(givenWorkMicros),
+            told.latestBusyPercent(),
             told.primaries() + givenPrimaries,
             told.workMicros() + givenWorkMicros);
-    return new MoveRule(giver, expected);
+    return new MoveRule(giver, expected, recentLoad);
   }
 
   void onGiven(long workMicros, long now) {

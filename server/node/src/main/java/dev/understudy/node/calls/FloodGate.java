@@ -51,6 +51,7 @@ final class FloodGate {
   private boolean stepping;
   private double stepCost = LEAST_STEP_COST;
   private boolean hasHeldBack;
+  private boolean isBehind;
 
   /** A long turn lets many calls in at once, which is no backlog unless the next finds it too. */
   private long lastQueueNanos;
@@ -64,6 +65,8 @@ final class FloodGate {
 
   /** Takes how long the calls that it has let in wait behind each other. */
   void onTick(int busyPercent, long queueNanos) {
+    isBehind |= stepCost >= GENTLE_STEP_COST && waitNanos() > Shares.QUEUE_NANOS;
+    isBehind &= hasHeldBack;
     if (clock.turnNanos() - steppedNanos > FORGOTTEN_NANOS) {
       stepCost = LEAST_STEP_COST;
     } else if (Math.min(queueNanos, lastQueueNanos) > STEP_NANOS) {
@@ -71,7 +74,7 @@ final class FloodGate {
       stepCost = Math.max(LEAST_STEP_COST, stepCost / 2);
     } else if (busyPercent > BUSY_PERCENT) {
       stepCost = Math.max(LEAST_STEP_COST, FALL * stepCost);
-    } else if (waitNanos() > Shares.QUEUE_NANOS) {
+    } else if (isBehind) {
       stepCost = Math.min(MOST_STEP_COST, RISE * stepCost);
     } else if (hasHeldBack && stepCost < GENTLE_STEP_COST) {
       stepCost = Math.min(GENTLE_STEP_COST, RISE * stepCost);

@@ -105,10 +105,12 @@ public sealed interface PeerMessage {
    * feature level.
    *
    * @param queueMicros how long a call has lately waited there, for the loop or the worker
-   * @param busyPercent of its busiest thread
+   * @param busyPercent of its busiest thread, over half a second
+   * @param latestBusyPercent the same over a tenth, which shows a load that has just begun
    * @param workMicros what the calls that it leads take in a second
    */
-  record Load(long queueMicros, int busyPercent, int primaries, long workMicros)
+  record Load(
+      long queueMicros, int busyPercent, int latestBusyPercent, int primaries, long workMicros)
       implements PeerMessage {}
 
   /** Asks once for up to so many of the receiver's primaries. It needs the third feature level. */

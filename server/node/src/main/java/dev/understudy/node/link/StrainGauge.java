@@ -17,6 +17,7 @@ import java.util.stream.LongStream;
  */
 public final class StrainGauge {
   private static final double MEAN_BUSY_NANOS = 500e6;
+  private static final double LATEST_BUSY_NANOS = 100e6;
   private static final double MEAN_DELAY_NANOS = 1500e6;
 
   /** A node is behind when its delay is this long, and this many times most peers'. */
@@ -57,6 +58,7 @@ public final class StrainGauge {
   private long sampledNanos;
   private long[] busyNanos = {};
   private double[] busyShares = {};
+  private double[] latestShares = {};
   private long callWaitNanos;
   private boolean isReplayBehind;
   private long crawledNanos;
@@ -101,6 +103,10 @@ public final class StrainGauge {
   /** Of its busiest thread. */
   public int busyPercent() {
     return (int) Math.round(100 * Arrays.stream(busyShares).max().orElse(0));
+  }
+
+  public int latestBusyPercent() {
+    return (int) Math.round(100 * Arrays.stream(latestShares).max().orElse(0));
   }
 
   /** Notes how long clients' calls now wait to be read or run. */
@@ -168,11 +174,14 @@ public final class StrainGauge {
     long[] totals = env.busyNanos();
     if (busyShares.length != totals.length) {
       busyShares = Arrays.copyOf(busyShares, totals.length);
+      latestShares = Arrays.copyOf(latestShares, totals.length);
     }
     for (int thread = 0; thread < busyNanos.length; thread++) {
       double share = (double) (totals[thread] - busyNanos[thread]) / (double) elapsedNanos;
       busyShares[thread] +=
           weight(elapsedNanos, MEAN_BUSY_NANOS) * (Math.min(1, share) - busyShares[thread]);
+      latestShares[thread] +=
+          weight(elapsedNanos, LATEST_BUSY_NANOS) * (Math.min(1, share) - latestShares[thread]);
     }
     busyNanos = totals;
   }

@@ -15,13 +15,9 @@ final class OverloadDraw {
   /** The run goes on for so long beside the timers and messages that an overload has left. */
   private static final int LATER_CALLS_SECONDS = 15;
 
+  private static final int FEW_USERS = 20;
+
   private OverloadDraw() {}
-
-  /** With so many, every node leads about as much. */
-  private static final int EVEN_PARTITIONS = 60;
-
-  /** A primary may leave once and return once, and a handover is two changes. */
-  private static final int MOST_CHANGES = 4;
 
   static boolean isFor(long seed) {
     return seed % 100 >= 95;
@@ -65,7 +61,7 @@ final class OverloadDraw {
                 dice.pick("memory", "disk"),
                 peak * dice.pick(2, 2, 4, 10),
                 millis,
-                dice.pick(1, 20, 2000, 2000));
+                dice.pick(1, FEW_USERS, 2000, 2000));
     Scenario drawn =
         StreamDraw.addTo(Scenario.parse(faulty ? toml + fault(dice, millis) : toml), seed);
 
@@ -79,18 +75,11 @@ final class OverloadDraw {
     }
     drawn = drawn.withLimit("settled_s", faulty ? 10 : 1);
     if (faulty) {
-      return drawn;
+      return StreamDraw.withRegroupings(drawn, seed);
     }
-    // No member is ever given up, but primaries may leave a node that has more than its share.
-    drawn = drawn.withLimit("under_replicated_s", 0);
-    return drawn.withLimit(
-        "reconfigurations", isEven(drawn) ? 0 : MOST_CHANGES * drawn.fleet().partitions());
-  }
-
-  private static boolean isEven(Scenario drawn) {
-    return drawn.bursts().get(0).users() == drawn.workload().users()
-        && drawn.fleet().partitions() >= EVEN_PARTITIONS
-        && drawn.settings().count("streams", 0) == 0;
+    // A few keys may leave some node with room. Each may then move once, which is two changes.
+    int changes = drawn.bursts().get(0).users() == FEW_USERS ? 2 * FEW_USERS : 0;
+    return drawn.withLimit("under_replicated_s", 0).withLimit("reconfigurations", changes);
   }
 
   /** One that ends soon. */
