@@ -42,6 +42,10 @@ final class ManagerGroup {
     fleetSize = nodes;
   }
 
+  int fleetSize() {
+    return fleetSize;
+  }
+
   /** Over how long the whole fleet must spread a message for a manager to take it in its stride. */
   long spreadNanos() {
     return fleetSize * NANOS_PER_NODE;

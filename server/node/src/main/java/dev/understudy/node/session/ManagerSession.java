@@ -312,6 +312,11 @@ public final class ManagerSession implements Managers {
   }
 
   @Override
+  public int fleetSize() {
+    return group.fleetSize();
+  }
+
+  @Override
   public void passOn(ReportMessage word) {
     if (group.hasLeader()) {
       group.leaderOrAll().forEach(link -> link.send(word));

@@ -122,6 +122,9 @@ public interface Managers {
   /** Over how long the whole fleet must spread a message for the leader. */
   long spreadNanos();
 
+  /** About how many loops share the managers. */
+  int fleetSize();
+
   /** Sends word of a peer to the leader, if one is known. */
   void passOn(ReportMessage word);
 

@@ -75,7 +75,7 @@ public final class Proposer {
     if (settled != null) {
       previous = settled;
       if (config.stream() != null && settled.kind() == Kind.MEMBERS) {
-        replica.node.changeTime.onAnswered(proposedNanos);
+        replica.node.changeCosts.onAnswered(proposedNanos);
       }
       // As a copy would that had been held up on its way to another manager.
       if (replica.node.parts.env().rarely("an outdated proposal arrives again")) {
@@ -355,7 +355,10 @@ public final class Proposer {
             Kind.MEMBERS,
             members,
             new Proposal.Basis(floor, filling, unreported));
-    proposedNanos = replica.node.parts.clock().turnNanos();
+    if (config.stream() != null) {
+      proposedNanos = replica.node.parts.clock().turnNanos();
+      replica.node.changeCosts.onAsked(1);
+    }
     // Commits already wait for a candidate, so its admission is not put off.
     boolean admits = members.stream().anyMatch(member -> config.member(member.node()) == null);
     // Nor is anything of a stream, whose next proposal may be urgent.

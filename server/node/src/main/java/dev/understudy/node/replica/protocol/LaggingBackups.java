@@ -79,16 +79,25 @@ public final class LaggingBackups {
           && other.ackTimer.isPrompt()
           && !other.link.isLossy()
           && ((follower.link.isLate() && !other.link.isLate())
-              || follower.ackTimer.lateNanos() > other.link.lateness.tailNanos() + costNanos())) {
+              || follower.ackTimer.lateNanos() > other.link.lateness.tailNanos() + costNanos())
+          && isWorthAChange(follower)) {
         return other;
       }
     }
     return null;
   }
 
+  /** A new term may have begun just so that it could do without that node. */
+  private boolean isWorthAChange(Follower late) {
+    ReplicaHost node = primary.replica.node;
+    return node.changeCosts.areAffordable()
+        || node.links.latePeers.isLasting(late.link)
+        || !primary.isServing();
+  }
+
   /** What it takes to leave a backup out and to take it back. */
   private long costNanos() {
-    return 2 * primary.replica.node.changeTime.nanos();
+    return 2 * primary.replica.node.changeCosts.nanos();
   }
 
   /** A new member owes no grace of its own, so none joins before this term's is over. */

@@ -53,10 +53,12 @@ final class LatePrimaries {
       }
     }
     cases.forEach(
-        (found, streams) ->
-            node.parts
-                .managers()
-                .passOn(new ReportMessage.Depose(found.primary, found.second, streams)));
+        (found, streams) -> {
+          node.changeCosts.onAsked(streams.size());
+          node.parts
+              .managers()
+              .passOn(new ReportMessage.Depose(found.primary, found.second, streams));
+        });
   }
 
   private boolean couldSucceed(Replica replica) {
@@ -83,7 +85,7 @@ final class LatePrimaries {
             && link.findsLate(primary)
             && !link.findsLate(node.self.node())
             && (node.links.latePeers.isLasting(late)
-                || (config.isComplete(holder) && couldBothTake(late, link)))) {
+                || (config.isComplete(holder) && isWorthItForAPause(late, link)))) {
           return holder;
         }
       }
@@ -95,8 +97,9 @@ final class LatePrimaries {
    * A pause may end at any moment, so it is not worth swamping a successor. One that leads far less
    * than the primary is cold or slow, and the other would have to take all.
    */
-  private boolean couldBothTake(Link late, Link second) {
-    return 2 * Math.min(node.primaries, primariesOf(second)) >= primariesOf(late);
+  private boolean isWorthItForAPause(Link late, Link second) {
+    return node.changeCosts.areAffordable()
+        && 2 * Math.min(node.primaries, primariesOf(second)) >= primariesOf(late);
   }
 
   private static int primariesOf(Link link) {

@@ -14,7 +14,7 @@ import dev.understudy.node.replica.health.StoppedReplicas;
 import dev.understudy.node.replica.health.WorkMeter;
 import dev.understudy.node.replica.health.WriteDelay;
 import dev.understudy.node.replica.membership.Assignments;
-import dev.understudy.node.replica.membership.ChangeTime;
+import dev.understudy.node.replica.membership.ChangeCosts;
 import dev.understudy.node.replica.membership.EndedLogs;
 import dev.understudy.node.replica.membership.FailoverBacklog;
 import dev.understudy.node.replica.membership.LedLoads;
@@ -47,7 +47,7 @@ public final class ReplicaHost {
   public final Appends appends;
   public final WriteDelay writeDelay;
   public final WorkMeter work;
-  public final ChangeTime changeTime;
+  public final ChangeCosts changeCosts;
   public final CatchUps catchUps;
   final ReadBacks readBacks;
   final ReplaySlices replaySlices;
@@ -116,7 +116,7 @@ public final class ReplicaHost {
     heldHistories = new HeldHistories(parts);
     givenUp = new GivenUpGate(this);
     writeDelay = new WriteDelay(parts.clock());
-    changeTime = new ChangeTime(parts.clock());
+    changeCosts = new ChangeCosts(parts);
     lastingLateness = new LastingLateness(this);
     replaySlices = new ReplaySlices(parts.env());
     work = new WorkMeter(parts.clock());
