@@ -138,6 +138,8 @@ One file for each design decision: the problem, the options tried with their num
 - [Streams of partitions](streams.md)
 - [Regrouping streams](regrouping.md)
 - [Resting partitions, and the other costs that followed their number](resting-partitions.md)
+- [Messages, restores and clients among many partitions](bundles.md)
+- [What an almost idle node costs](idle-nodes.md)
 - [Following streams, and backups of 100,000 partitions](following-streams.md)
 - [Backups in object storage](object-storage.md)
 - [The memory store is behind the first release](memory-store-behind.md)

@@ -63,6 +63,3 @@ A lane is a partition's queue in the client. With many partitions nearly every c
 Now a new lane's call leaves at once if the link has room, and the lane waits in a ring. An answer in time empties its place, so no tick touches it. Only a late one is woken, and is then treated as before.
 
 Of the client's samples at 100,000 partitions, the tick had 13.6%, the link's queue 8.5% and finding the route 8.6%. The last was a cache miss in the routes that had changed since the pages were loaded. A stream's route is now held once for each 64 partitions.
-
-## Figures
-

@@ -108,3 +108,8 @@ The limit is eight to twelve times the rates reached, and no one change closes t
 | 23% | Sending, which is mostly the tunnel, and the same at a quarter of the rate. [Pacing](pacing.md) has tried longer gaps and fewer peers. |
 | 17% | Idle, since one loop cannot use it. That loop ran or waited for a core for 92% of its time. Two loops would double the connections, and were not tried. |
 | 10% | The hosts. They took up to 70% of single machines, and those made the longest waits. At the full rate their peers have no room to take their primaries. |
+
+## A slice with two builds
+
+The question: do the waits of the controller, of leaving backups out and of the staged return hold with separate kernels, disks and networks on shared hosts, at the full rate, and are they shorter than release 0.6's on the same machines?
+One machine cannot say, since its nodes share their pauses and their network loses nothing. Nor has a roll from 0.6 or a flood ever run on more than one. 18 nodes are the fewest with three zones in which a rack is a small part.
