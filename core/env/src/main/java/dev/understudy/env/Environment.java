@@ -144,6 +144,16 @@ public interface Environment {
   /** Notes work that the emulator cannot see, so that it can charge processor time for it. */
   default void did(Work work) {}
 
+  /**
+   * Lets threads that wait for this core go first, and returns how long they took. It is for work
+   * beside the loop that is in no hurry, and must decide nothing but whether to do so again.
+   */
+  default long giveWay() {
+    long startNanos = System.nanoTime();
+    Thread.yield();
+    return System.nanoTime() - startNanos;
+  }
+
   /** Notes that a call has begun on this loop, whose rate tells whether gathering work hurts. */
   default void onCall() {}
 

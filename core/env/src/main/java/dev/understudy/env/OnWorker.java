@@ -33,6 +33,11 @@ public record OnWorker(Environment loop, int first) implements Environment {
   }
 
   @Override
+  public long giveWay() {
+    return loop.giveWay();
+  }
+
+  @Override
   public long workerNanos() {
     return loop.workerNanos();
   }

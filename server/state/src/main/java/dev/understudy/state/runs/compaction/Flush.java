@@ -1,6 +1,7 @@
 package dev.understudy.state.runs.compaction;
 
 import dev.understudy.env.BlockingReads;
+import dev.understudy.env.Warmer;
 import dev.understudy.state.runs.GroupWalk;
 import dev.understudy.state.runs.Shard;
 import dev.understudy.state.runs.block.SharedKeys;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes one run out of frozen memtables of a shard. */
 public final class Flush extends Rewrite {
+  /** A memtable of up to this size stays in a core's cache while it is walked in order. */
+  private static final int CACHED_BYTES = 256 << 10;
+
   /** It is set once it has ended. */
   public @Nullable Run made;
 
@@ -26,6 +30,7 @@ public final class Flush extends Rewrite {
 
   private final boolean isShared;
   private final long nowHour;
+  private final Warmer warmer = new Warmer();
   private int begun;
   private @Nullable GroupWalk walk;
 
@@ -72,7 +77,9 @@ public final class Flush extends Rewrite {
     FrozenMemtable newest = frozen.get(begun);
     List<Memtable> tables = new ArrayList<>(1);
     while (begun < frozen.size() && frozen.get(begun).state() == newest.state()) {
-      tables.add(frozen.get(begun++).table());
+      Memtable table = frozen.get(begun++).table();
+      warmer.keep(table.bytes() <= CACHED_BYTES ? table.touchAll() : 0);
+      tables.add(table);
     }
     if (!isShared) {
       return new GroupWalk(tables, SharedKeys.NO_PREFIX, List.of());

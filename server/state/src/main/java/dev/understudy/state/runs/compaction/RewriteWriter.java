@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RewriteWriter {
   private static final int STEP_BYTES = 1 << 20;
+  private static final int SLICE_BYTES = 64 << 10;
+
+  /** For so long in a step it may let other threads go first. Urgent work may wait behind it. */
+  private static final long LONGEST_GIVEN_NANOS = 20_000_000;
 
   /** A step that took longer was mostly waiting, and the work may become urgent in a long rest. */
   private static final long LONGEST_BUSY_NANOS = 10_000_000;
@@ -30,8 +34,8 @@ public final class RewriteWriter {
   private Encoder buffer = Encoder.sharing(0);
 
   /**
-   * While it may rest, it takes about a quarter of a core, and syncs in pieces too small to hold up
-   * the log.
+   * While it may rest, it takes about a quarter of a core, gives way to other threads, and syncs in
+   * pieces too small to hold up the log.
    */
   public RewriteWriter(Environment env, Catalog catalog, Lane lane, BooleanSupplier mayRest) {
     this.env = env;
@@ -66,18 +70,27 @@ public final class RewriteWriter {
         ended++;
       }
       long startNanos = env.nanos();
+      long spareNanos = mayRest.getAsBoolean() ? LONGEST_GIVEN_NANOS : 0;
       env.offloadBulk(
-          this::fill,
+          () -> fill(spareNanos),
           isLast ->
               output.write(
                   isLast || (mayRest.getAsBoolean() && output.unsyncedBytes() >= STEP_BYTES),
                   failure -> onWritten(isLast, startNanos, failure)));
     }
 
-    private boolean fill() {
-      while (ended < rewrites.size()
-          && rewrites.get(ended).step(output.builder, stepBytes, reads)) {
-        ended++;
+    /** A whole step would keep the loop or a worker off its core for some milliseconds. */
+    private boolean fill(long spareNanos) {
+      long givenNanos = 0;
+      for (int bytes = 0; bytes < stepBytes; ) {
+        givenNanos += givenNanos < spareNanos && bytes > 0 ? env.giveWay() : 0;
+        bytes = Math.min(stepBytes, bytes + SLICE_BYTES);
+        while (ended < rewrites.size() && rewrites.get(ended).step(output.builder, bytes, reads)) {
+          ended++;
+        }
+        if (output.builder.output().wholeLength() < bytes) {
+          break;
+        }
       }
       output.prepare();
       return ended == rewrites.size();

@@ -14,6 +14,7 @@ public final class Arena {
   /** Anything longer gets an array of its own, so that no page is left half empty. */
   private static final int LONGEST_SHARED = PagePool.PAGE_BYTES / 3;
 
+  private static final int LINE_BYTES = 64;
   private static final byte[][] NO_PAGES = {};
 
   private final PagePool pool;
@@ -68,6 +69,20 @@ public final class Arena {
   /** The same for where the next allocation goes. */
   int touchRoom() {
     return room > 0 ? touch(next) : 0;
+  }
+
+  /** The same for all of it, in the order in which the processor fetches quickest. */
+  int touchAll() {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += pages[i].length;
+    }
+    for (int i = 0; i < count; i++) {
+      for (int at = 0; at < pages[i].length; at += LINE_BYTES) {
+        sum += pages[i][at];
+      }
+    }
+    return sum;
   }
 
   static int offset(int address) {
