@@ -612,8 +612,13 @@ public final class NodeStates implements NodeState {
 
     @Override
     public boolean hasRoomForCopy(int partition, long bytes, long allBytes) {
-      return space.hasRoomToLearn(allBytes)
+      return space.hasRoomToCopy(bytes, allBytes)
           || (bytes < partition(partition).storedBytes() && space.hasRoomToShrink(allBytes));
+    }
+
+    @Override
+    public void reserve(long allBytes) {
+      engine.reserve(allBytes);
     }
 
     @Override

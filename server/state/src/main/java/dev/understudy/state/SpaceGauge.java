@@ -33,6 +33,9 @@ public final class SpaceGauge {
   private static final int RESERVES_PER_SMALL_DISK = 3;
   private static final int FULL_PART_OF_RESERVE = 8;
 
+  /** For a copy's parity and the entries that follow it, as a divisor. */
+  private static final int COPY_MARGIN = 8;
+
   /** The space is read so often that writing at this rate could not use it up unseen. */
   private static final long FASTEST_BYTES_PER_NANO = 10;
 
@@ -136,6 +139,21 @@ public final class SpaceGauge {
   public boolean hasRoomToLearn(long bytes) {
     return space == null
         || DiskUse.allowsLearning(space.freeBytes() - importedBytes - bytes, reserveBytes);
+  }
+
+  /**
+   * Whether a copy fits, beside the others and what the store has yet to write. Only one at a time
+   * may go into the reserve, so that the next is judged by what the last has really taken.
+   *
+   * @param allBytes of this loop's copies, with this one
+   */
+  boolean hasRoomToCopy(long bytes, long allBytes) {
+    long takenBytes = allBytes + (allBytes + importedBytes) / COPY_MARGIN + engine.owedBytes();
+    if (space == null || (allBytes == bytes && importedBytes == 0)) {
+      return hasRoomToLearn(takenBytes);
+    }
+    // The other loops may be admitting as much.
+    return space.freeBytes() - loops * (importedBytes + takenBytes) > reserveBytes;
   }
 
   boolean hasRoomToShrink(long copyBytes) {

@@ -201,6 +201,7 @@ public final class Copies {
     admittedBytes += bytes;
     transfer.admittedBytes = bytes;
     if (snapshots.hasRoomForCopy(transfer.partition, bytes, admittedBytes)) {
+      snapshots.reserve(admittedBytes);
       return true;
     }
     env.reached("copy: the disk has no room for it");

@@ -27,6 +27,9 @@ public interface Snapshots {
     return hasRoomFor(allBytes);
   }
 
+  /** The copies that have been found room now take so much, which nothing else may use. */
+  default void reserve(long allBytes) {}
+
   /** A copy of that size has arrived, and no longer counts among the imports. */
   default void onImported(long bytes) {}
 

@@ -108,6 +108,7 @@ final class Transfer {
     Attempt running = attempt;
     attempt = null;
     copies.admittedBytes -= admittedBytes;
+    copies.snapshots.reserve(copies.admittedBytes);
     admittedBytes = 0;
     bytesPerSecond = 0;
     if (running != null) {

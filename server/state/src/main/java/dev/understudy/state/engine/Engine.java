@@ -67,6 +67,14 @@ public interface Engine {
    */
   default void giveBackSpace() {}
 
+  /** About what it is bound to write soon. */
+  default long owedBytes() {
+    return 0;
+  }
+
+  /** It is to leave so much of the free space to copies. */
+  default void reserve(long bytes) {}
+
   /**
    * From now on it clears its files of the rows that are deleted, within about that time. The log
    * has each change saved within a third of it.

@@ -278,6 +278,16 @@ public final class RunEngine implements Engine {
   }
 
   @Override
+  public long owedBytes() {
+    return merger.promisedBytes() + workers.stream().mapToLong(each -> each.unwrittenBytes).sum();
+  }
+
+  @Override
+  public void reserve(long bytes) {
+    spaceReclaimer.reservedBytes = bytes;
+  }
+
+  @Override
   public void purgeWithin(long ageNanos) {
     spaceReclaimer.purgeWithin(ageNanos);
   }

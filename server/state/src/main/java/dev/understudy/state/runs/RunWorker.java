@@ -78,6 +78,7 @@ public final class RunWorker implements WorkQueue.Batches {
 
   // These belong to the loop.
   int sharedShards;
+  long unwrittenBytes;
   private int floors;
   private long fullSinceNanos;
   private boolean agingIsDue;
@@ -184,11 +185,13 @@ public final class RunWorker implements WorkQueue.Batches {
     long waitingBytes = frozenBytes + Math.max(0, activeBytes - mostBytes);
     boolean full = waitingBytes > Math.max(LEAST_SPARE_BYTES, roomBytes / 2);
     boolean hasChanges = !changed.isEmpty();
+    long allBytes = activeBytes + frozenBytes;
     List<DeletedRange> ranges = unmeasured.isEmpty() ? List.of() : unmeasured;
     if (!ranges.isEmpty()) {
       unmeasured = new ArrayList<>(0);
     }
     return () -> {
+      unwrittenBytes = allBytes;
       measure(ranges);
       onBatch(frozen, full, hasChanges);
     };

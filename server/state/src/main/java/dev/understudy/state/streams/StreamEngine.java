@@ -325,6 +325,16 @@ public final class StreamEngine implements Engine {
   }
 
   @Override
+  public long owedBytes() {
+    return runs.owedBytes();
+  }
+
+  @Override
+  public void reserve(long bytes) {
+    runs.reserve(bytes);
+  }
+
+  @Override
   public void giveBackSpace() {
     runs.giveBackSpace();
   }

@@ -51,7 +51,7 @@ public final class Merger {
   }
 
   /** About what the merges under way write in all. */
-  long promisedBytes() {
+  public long promisedBytes() {
     return largestFirst.stream().mapToLong(line -> line.promisedBytes).sum();
   }
 

@@ -56,6 +56,9 @@ public final class SpaceReclaimer {
   /** What has been written since the space was read. */
   private long unseenBytes;
 
+  /** What copies have been promised. */
+  public long reservedBytes;
+
   private long reviewedHour = Long.MIN_VALUE;
 
   public SpaceReclaimer(RunEngine engine) {
@@ -136,7 +139,7 @@ public final class SpaceReclaimer {
     long freeBytes = freeBytes();
     double spareShare =
         MergeRule.spareShare(freeBytes, storeBytes, env.nanos() < hurriedUntilNanos);
-    long leftBytes = freeBytes - engine.merger.promisedBytes();
+    long leftBytes = freeBytes - engine.merger.promisedBytes() - reservedBytes;
     // Both the active and the frozen memtables have yet to be written.
     long besideFlushes = leftBytes - 2 * engine.mostUnwrittenBytes();
     long roomBytes = Math.min(leftBytes / 2, Math.max(leftBytes / LAST_ROOM_SHARE, besideFlushes));
