@@ -139,7 +139,9 @@ public final class SpaceReclaimer {
     long freeBytes = freeBytes();
     double spareShare =
         MergeRule.spareShare(freeBytes, storeBytes, env.nanos() < hurriedUntilNanos);
-    long leftBytes = freeBytes - engine.merger.promisedBytes() - reservedBytes;
+    // What merges free comes back only later. Counted twice, a row of them leaves the log half.
+    long takenBytes = unseenBytes + 2 * engine.merger.promisedBytes() + reservedBytes;
+    long leftBytes = Math.max(0, freeBytes - takenBytes);
     // Both the active and the frozen memtables have yet to be written.
     long besideFlushes = leftBytes - 2 * engine.mostUnwrittenBytes();
     long roomBytes = Math.min(leftBytes / 2, Math.max(leftBytes / LAST_ROOM_SHARE, besideFlushes));
