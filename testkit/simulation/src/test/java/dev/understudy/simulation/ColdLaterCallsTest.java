@@ -62,6 +62,20 @@ class ColdLaterCallsTest {
   }
 
   @Test
+  void deliveriesToOnePartitionWaitForTheDiskTogetherAndHoldUpNoCaller() {
+    BoundService service = Services.bind(Post.ByKey.class);
+    try (HeapRig rig = HeapRig.onDisks(service, 1)) {
+      List<String> keys = IntStream.range(0, 60).mapToObj(number -> "k" + number).toList();
+      keys.forEach(key -> rig.call("take", key, "warm", "x".repeat(3000)));
+      cool(rig, service);
+      rig.call("taken", "warm");
+      rig.call("send", "warm", keys, "second");
+      assertAlwaysPrompt(rig, ACCESS.multipliedBy(keys.size() / 3), () -> rig.call("taken", "warm"));
+      assertEquals(2, ((List<?>) rig.call("taken", keys.get(keys.size() - 1))).size());
+    }
+  }
+
+  @Test
   void aTimer() {
     BoundService service = Services.bind(Bell.InAStore.class);
     try (HeapRig rig = HeapRig.onDisks(service, PARTITIONS)) {

@@ -37,7 +37,7 @@ abstract class CallJob extends StoreJob {
   /** The last of those whose fetch has ended. */
   private @Nullable Miss fetched;
 
-  /** What it counts for while it is parked. */
+  /** What it counts for while it is parked, or 0 if it never was. */
   long parkedBytes;
 
   private ParkedCalls.@Nullable Queue resumedFrom;

@@ -73,6 +73,7 @@ final class ParkedCalls {
     }
     shared.host.env().reached("a call waits behind one that waits for the disk");
     job.beginWaitForDisk();
+    fetchAhead(job);
     queue.waiting.add(job);
     park(job);
     job.queueStandIn();
@@ -88,6 +89,9 @@ final class ParkedCalls {
       job.onAbandoned();
       return;
     }
+    if (miss == null) {
+      fetchAhead(job);
+    }
     queue.sentBack.add(job);
     park(job);
     job.giveStandIn();
@@ -98,6 +102,13 @@ final class ParkedCalls {
       // No more of the line's calls are sent from now on, so this task follows the last of them.
       Runner by = job.by;
       shared.queue.add(calls.track, () -> by.reopen(queue.line), unused -> queue.onAwaited());
+    }
+  }
+
+  /** Timers, messages and jobs run in order, so their keys would be read one after the other. */
+  private void fetchAhead(CallJob job) {
+    if (job.parkedBytes == 0 && job.line().equals(Line.SYSTEM)) {
+      calls.backing.fetchAhead(job.likelyGroup());
     }
   }
 

@@ -65,7 +65,7 @@ public final class StoreCalls {
   private @Nullable PartitionMachine machine;
 
   /**
-   * Where the rows are. All but {@link #onDamaged} and {@link #onFailedRead} is called on the
+   * Where the rows are. All but {@link #fetchAhead}, {@link #onDamaged} and {@link #onFailedRead} is called on the
    * worker.
    */
   public interface Backing {
@@ -88,6 +88,9 @@ public final class StoreCalls {
 
     /** Says whether the call's rows may end it with a {@link Miss}, and which one ended it last. */
     default void beforeCall(boolean mayMiss, @Nullable Miss lastMiss) {}
+
+    /** Has a group's first row brought into the cache, for a call that is yet to run. */
+    default void fetchAhead(byte[] group) {}
 
     default void afterCall() {}
 

@@ -86,7 +86,7 @@ public abstract class StoreJob implements WorkQueue.Task {
   public abstract @Nullable Request request();
 
   /** A guess at the first group that it will use, or an empty name. */
-  private byte[] likelyGroup() {
+  final byte[] likelyGroup() {
     Request request = request();
     return request == null || request.length() == 0
         ? NOTHING

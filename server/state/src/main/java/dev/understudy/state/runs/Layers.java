@@ -1,5 +1,7 @@
 package dev.understudy.state.runs;
 
+import dev.understudy.service.rows.RowLimits;
+import dev.understudy.state.runs.block.KeyRange;
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.DiskStore;
@@ -208,6 +210,15 @@ public final class Layers implements StoreCalls.Backing, Groups {
     mayMiss = mayMissNow;
     if (lastMiss instanceof ColdRead read) {
       fetched = read.blocks;
+    }
+  }
+
+  @Override
+  public void fetchAhead(byte[] name) {
+    if (name.length > 0 && name.length <= RowLimits.MAX_KEY_BYTES && worker.hasRoomToFetch()) {
+      GroupRows group = new GroupRows(this, name);
+      new ColdRead(this, null, StoredGroup.rows(group, KeyRange.START, null, false, 1))
+          .fetch(() -> {});
     }
   }
 

@@ -197,8 +197,13 @@ public final class RunWorker implements WorkQueue.Batches {
     };
   }
 
+  /** Whether the disk has time for a read that no call waits for. It is for the loop. */
+  boolean hasRoomToFetch() {
+    return fetchingSince.size() < MOST_FETCHES;
+  }
+
   private void measure(List<DeletedRange> ranges) {
-    for (int i = 0; i < ranges.size() && fetchingSince.size() < MOST_FETCHES; i++) {
+    for (int i = 0; i < ranges.size() && hasRoomToFetch(); i++) {
       ranges.get(i).measure();
     }
   }

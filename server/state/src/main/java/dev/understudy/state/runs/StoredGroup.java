@@ -1,5 +1,6 @@
 package dev.understudy.state.runs;
 
+import org.jspecify.annotations.Nullable;
 import dev.understudy.state.runs.block.Item;
 import dev.understudy.state.runs.block.KeyBound;
 import dev.understudy.state.runs.block.LayerCursor;
@@ -18,7 +19,7 @@ final class StoredGroup {
 
   /** Reads those that a scan would for so many rows. */
   static ColdRead.Plan rows(
-      GroupRows group, KeyBound start, KeyBound limit, boolean descending, int rows) {
+      GroupRows group, KeyBound start, @Nullable KeyBound limit, boolean descending, int rows) {
     return planOf(group, roots -> skim(roots, start, limit, descending, rows));
   }
 
@@ -32,7 +33,7 @@ final class StoredGroup {
   }
 
   private static void skim(
-      GroupRoots roots, KeyBound start, KeyBound limit, boolean descending, int rows) {
+      GroupRoots roots, KeyBound start, @Nullable KeyBound limit, boolean descending, int rows) {
     roots.reader.expectScan(descending);
     LayerCursor[] cursors = new LayerCursor[roots.runs.length];
     int count = roots.addCursors(cursors, 0, descending, start);
