@@ -1,4 +1,4 @@
-# Explored failures of 3f522fce (three are open)
+# Explored failures of 3f522fce (two are open)
 
 **Found by** exploration. Those that the checkers put down to slow hardware are left out.
 
@@ -6,7 +6,7 @@ None loses a write or gives a wrong answer. A run ends at its first violation, s
 
 | Seed | How it showed | Cause | Now |
 |---|---|---|---|
-| 10600011292 | No commit for 15 s, and none later. | Two of four nodes fail. Many copies start at once onto the other two, which are nearly full, and take their reserves of 10 MB within a second. Both logs stop, and nodes that join cannot help. 954 keys stay unreadable. With the disks enlarged, on a later build, every key was read back right. | Open. Copies that had ended since the last reading of the disk now count against its space, after which the first failing timing came later, but one in 100 still fails. |
+| 10600011292 | No commit for 15 s, and none later. | Two of four nodes fail. Many copies start at once onto the other two, which are nearly full, and take their reserves of 10 MB within a second. Both logs stop, and nodes that join cannot help. 954 keys stay unreadable. With the disks enlarged, on a later build, every key was read back right. | [Fixed](copies-take-the-whole-reserve.md) |
 | 10600003496, 10600011596, 10600013798 | An overload settles after 10.7 to 12.1 s, where 10 s are expected. | Not traced. Each has a failure during the overload, and calls that set timers and send messages. | Open, in 3 of 4 timings of the second |
 | 10600006986 | A false alarm says that no copy has the state. | The only whole member is behind a link that loses 40% of its packets, and has just yielded without missing anyone. That looks like the yield for no reason that only the emulator injects. | Open, in 1 of 5 timings |
 | 10600012629 | An alarm says that most clocks have jumped. | Only that node's clock was off. When its peers fell silent, half of no voters counted as most, and `accept-clocks` would have taken its wrong time. | Fixed: the last vote stands. `ClusterTimeTest.anOutvotedClockDoesNotPassForMostWhenItsPeersFallSilent` |

@@ -1,8 +1,11 @@
 package dev.understudy.state;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.World;
+import dev.understudy.protocol.report.DiskUse;
 import dev.understudy.protocol.report.DiskUse.Size;
 import dev.understudy.protocol.wire.Levels;
 import java.util.List;
@@ -25,6 +28,23 @@ class SpaceGaugeTest {
       gauge.onImported(REPLICA_BYTES);
     }
     assertEquals(8, copies);
+  }
+
+  @Test
+  void copiesThatBeginTogetherLeaveTheReserveAndOneAloneHalfOfIt() {
+    StateRig rig = new StateRig(new World(1), StateRig.Kind.DISK);
+    NodeStates node = (NodeStates) rig.states;
+    SpaceGauge gauge = new SpaceGauge(node.env, node.log, node.engine, List::of);
+    rig.machine.drive().resize(300_000_000);
+    gauge.onTick(node.env.nanos(), 1, Levels.SECOND);
+    DiskUse use = Objects.requireNonNull(gauge.use());
+    long aboveReserve = use.freeBytes() - use.reserveBytes();
+
+    assertTrue(gauge.hasRoomToCopy(1000, aboveReserve * 3 / 4));
+    assertFalse(gauge.hasRoomToCopy(1000, aboveReserve));
+    assertTrue(gauge.hasRoomToCopy(aboveReserve, aboveReserve));
+    long toHalf = aboveReserve + use.reserveBytes() / 2 - 1000;
+    assertFalse(gauge.hasRoomToCopy(toHalf, toHalf), "its parity needs room too");
   }
 
   @Test

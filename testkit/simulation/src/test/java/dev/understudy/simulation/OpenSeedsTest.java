@@ -34,9 +34,6 @@ class OpenSeedsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "copies that start together take the whole reserve",
-      with = "no primary has committed|a voucher or an ended boot has been kept")
   void copiesLeaveTheLogsOfNearlyFullNodesRoom() {
     // Few timings show it, so the search goes on until one does.
     assertNeverShows("P4", 10_600_011_292L, 100);
