@@ -117,6 +117,7 @@ One file for each design decision: the problem, the options tried with their num
 - [Readers of the log](log-readers.md)
 - [Reads from the disk](cold-reads.md)
 - [Nodes with far more data than memory](large-nodes.md)
+- [A cold key delays only itself](cold-keys.md)
 - [Pieces, shards, compression and whole files](pieces.md)
 - [An absence costs what changed](differences.md)
 

@@ -6,7 +6,7 @@ Figures of 90807a49 marked *earlier* come from a survey of that release, and wer
 
 | Aim | Outlook |
 |---|---|
-| A cold key delays only itself | Designed. Two reads a page hold only for a key that lies in one run. |
+| A cold key delays only itself | [Built](cold-keys.md). Two reads a page hold only for a key that lies in one run. |
 | An absence costs at most twice what changed | [Built](differences.md), within the deadline for erasing. |
 | Under 8 bytes written for one at 30 TB | **Missed by every design that was modelled.** The chosen one gives 12.6, against 18.0 today. |
 | Half the bytes, for under 5% of the processor | About met: 0.43 to 0.54 measured, and 3.6% estimated |
@@ -16,7 +16,7 @@ Figures of 90807a49 marked *earlier* come from a survey of that release, and wer
 The old `checks/bench/cold` evicted files twice a second under a skewed load on long inboxes. Their newest rows stayed in the store's own cache: 50,000 such inboxes needed 0.14 reads a call (earlier). `stores/kept cold` has the same weakness.
 
 The new one fills short inboxes to a multiple of a memory limit, and restarts each node in a cgroup with that limit. It lists uniform keys, beside appends and lists on a cached set, and compares every answer exactly.
-It fails if the nodes read under half of what the cold calls must need from the disk. It counts pages of 4 KiB, and not requests to the device. It has no cold writes yet, and no Cassandra: `compare --cold` went with the old script.
+It fails if the nodes read under half of what the cold calls must need from the disk. It counts pages of 4 KiB, and not requests to the device.
 
 One small trial of 90807a49 (measured), on four cores of a machine with three times as much work as cores. It shows that the script works, and is no baseline:
 
@@ -28,6 +28,8 @@ checks/bench/cold --nodes 1 --partitions 16 --memory 400 --heap 160 --multiple 2
 With 0.94 GB stored, it made 2,293 cold calls/s, each of 258 us and 3.97 pages. The cached keys' p99 was 13 ms alone and 77 ms beside them. A copy of the script without the limit failed as warm. The defaults, and cgroup v2, have not been run.
 
 ## 1. A cold key delays only itself
+
+This part [is built](cold-keys.md), with some rules changed.
 
 **The problem.** A miss parks the whole partition (`WorkerSide.endOrPark`). With data of 11 times the memory, cached keys had a p99 of 23 ms alone and 909 ms beside 14,000 cold calls/s. A cold page took 2 to 4.6 reads and 130 to 170 us.
 The 16 read threads got 22,000 reads/s from a disk that gives 68,000 at a depth of 64 (all earlier). `LookAhead` guesses only groups that are named as the key, and `GroupRows.storedBytesBetween` reads the disk while an entry is applied.

@@ -70,7 +70,8 @@ class ColdLaterCallsTest {
       cool(rig, service);
       rig.call("taken", "warm");
       rig.call("send", "warm", keys, "second");
-      assertAlwaysPrompt(rig, ACCESS.multipliedBy(keys.size() / 3), () -> rig.call("taken", "warm"));
+      assertAlwaysPrompt(
+          rig, ACCESS.multipliedBy(keys.size() / 3), () -> rig.call("taken", "warm"));
       assertEquals(2, ((List<?>) rig.call("taken", keys.get(keys.size() - 1))).size());
     }
   }

@@ -65,8 +65,8 @@ public final class StoreCalls {
   private @Nullable PartitionMachine machine;
 
   /**
-   * Where the rows are. All but {@link #fetchAhead}, {@link #onDamaged} and {@link #onFailedRead} is called on the
-   * worker.
+   * Where the rows are. All but {@link #fetchAhead}, {@link #onDamaged} and {@link #onFailedRead}
+   * is called on the worker.
    */
   public interface Backing {
     PartitionMachine machine();

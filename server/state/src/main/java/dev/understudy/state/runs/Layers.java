@@ -1,9 +1,8 @@
 package dev.understudy.state.runs;
 
-import dev.understudy.service.rows.RowLimits;
-import dev.understudy.state.runs.block.KeyRange;
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.Entry;
+import dev.understudy.service.rows.RowLimits;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.calls.StoreCalls;
 import dev.understudy.state.machine.PartitionMachine;
@@ -13,6 +12,7 @@ import dev.understudy.state.rows.Groups;
 import dev.understudy.state.rows.Miss;
 import dev.understudy.state.runs.block.CachedReader;
 import dev.understudy.state.runs.block.FetchedBlocks;
+import dev.understudy.state.runs.block.KeyRange;
 import dev.understudy.state.runs.block.RowCache;
 import dev.understudy.state.runs.file.RunList;
 import dev.understudy.state.runs.file.StoredRuns;

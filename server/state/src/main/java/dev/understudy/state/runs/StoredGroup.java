@@ -1,11 +1,11 @@
 package dev.understudy.state.runs;
 
-import org.jspecify.annotations.Nullable;
 import dev.understudy.state.runs.block.Item;
 import dev.understudy.state.runs.block.KeyBound;
 import dev.understudy.state.runs.block.LayerCursor;
 import dev.understudy.state.runs.file.Run;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What a {@link ColdRead} reads of one group. No cut that it is given may change afterwards. */
 final class StoredGroup {
