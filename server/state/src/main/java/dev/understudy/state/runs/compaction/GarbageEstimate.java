@@ -5,6 +5,7 @@ import dev.understudy.state.runs.block.Block;
 import dev.understudy.state.runs.block.BlockSource;
 import dev.understudy.state.runs.block.Item;
 import dev.understudy.state.runs.block.KeyBound;
+import dev.understudy.state.runs.block.KeyRange;
 import dev.understudy.state.runs.file.Piece;
 import dev.understudy.state.runs.file.Run;
 import dev.understudy.state.runs.file.RunList;
@@ -32,6 +33,9 @@ public final class GarbageEstimate implements BlockSource {
   @Nullable BadRead failure;
   private final BlockingReads reads;
 
+  /** The groups that need the block which is being read. */
+  private KeyRange needing = KeyRange.ALL;
+
   private record Row(KeyBound group, KeyBound key) {}
 
   GarbageEstimate(RunList runs, BlockingReads reads) {
@@ -49,6 +53,7 @@ public final class GarbageEstimate implements BlockSource {
         for (Piece piece : runs.tiers.get(tier).pieces) {
           Run run = piece.run();
           for (; at < run.treeBytes; at += stride) {
+            needing = piece.range();
             Row row = rowUnder(run, run.root(this), null, run.start + at);
             if (row != null && piece.range().contains(row.group) && isHidden(row, tier)) {
               deadBytes[index] += stride;
@@ -59,6 +64,7 @@ public final class GarbageEstimate implements BlockSource {
         }
       }
     } catch (BadRead bad) {
+      bad.groups = needing;
       failure = bad;
     }
     return this;
@@ -71,6 +77,7 @@ public final class GarbageEstimate implements BlockSource {
       Item item = itemOf(block, i);
       if (item.kind == Item.CHILD && endsAfter(run, item, offset)) {
         tried++;
+        needing = group == null ? new KeyRange(item.low.copy(), item.high.copy()) : rangeOf(group);
         Block child = run.child(item, this);
         long into = offset - run.offsetOf(item);
         found =
@@ -116,7 +123,12 @@ public final class GarbageEstimate implements BlockSource {
     return item;
   }
 
+  private static KeyRange rangeOf(KeyBound group) {
+    return new KeyRange(group.copy(), new KeyBound().set(group.copy(), true));
+  }
+
   private boolean isHidden(Row row, int tier) {
+    needing = rangeOf(row.group);
     return runs.tiers.subList(0, tier).stream()
         .map(newer -> newer.runAt(row.group))
         .anyMatch(newer -> newer != null && hides(newer, row));
