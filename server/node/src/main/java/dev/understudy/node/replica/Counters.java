@@ -2,9 +2,11 @@ package dev.understudy.node.replica;
 
 import dev.understudy.node.NodeStats;
 import dev.understudy.node.replica.protocol.Primary;
+import dev.understudy.node.replica.protocol.Replica;
 import dev.understudy.node.session.Managers;
 import dev.understudy.protocol.PartitionLoad;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** Counts what a node's replicas do, for the managers and for monitoring. */
@@ -87,18 +89,30 @@ public final class Counters {
 
   /** False while its disk has stopped, it hears no peer, or it serves none of what it leads. */
   public boolean isServing() {
-    NodeStats now = stats();
+    int primaries = node.host.primaries();
     return !node.host.links.isDiskHung()
         && !node.host.links.hearsNoPeer()
-        && (now.primaries() == 0 || now.serving() > 0);
+        && (primaries == 0 || primaries > node.host.waiting.notServing().size());
   }
 
+  /** A stream counts as its partitions. */
   public NodeStats stats() {
-    int primaries = node.host.primaries();
+    List<Integer> notServing = node.host.waiting.notServing();
+    int held = 0;
+    int led = 0;
+    int serving = 0;
+    for (Replica replica : node.host.assignments.replicas()) {
+      int partitions = replica.config().partitions().size();
+      held += partitions;
+      if (replica.primary() != null) {
+        led += partitions;
+        serving += Collections.binarySearch(notServing, replica.partition) < 0 ? partitions : 0;
+      }
+    }
     return new NodeStats(
-        node.host.assignments.replicas().size(),
-        primaries,
-        primaries - node.host.waiting.notServing().size(),
+        held,
+        led,
+        serving,
         node.host.links.size(),
         writes,
         writesUnderThreeCopies,
