@@ -13,3 +13,5 @@
 | With one | 3.2, 2.9, 2.9, 5.0, 2.8, 3.4, 2.9, 4.6 |
 
 Bisecting pointed at a limit on sudden queues in `PrimaryBalancer`. Taking that out made seed 1 pass and left the others as bad, so it was only chance. A zone's return on real nodes was not timed again.
+
+**Later.** The limit of three only lay between two tests' cases. Now every node counts as if it had carried one more, unless it has shed and has not asked for any since.

@@ -18,3 +18,5 @@
 | Rising until the node is busy | 99,000 | 3.3, 17.0 | **37** | 1,548 | **11** |
 | That, and halved at a queue | 57,000 | 2.8, 17.2 | 3.0 | 1,256 | **11** |
 | That, with a limit of 3.5 times | 51,000 | 1.8, 9.6 | 1.9 | 594 | 1.6 |
+
+**Later.** On the real fleet a key with 93,000 calls/s still fell behind without end, at that limit. Without any limit, an emulated flood made the other keys of its partition wait 7 to 9 ms in place of 2.8. So the pace passes the limit only once the key's calls wait over 100 ms, and then until they have caught up. A queue must also be there at two ticks in a row to halve it. `HotKeyTest.norDoesAFarBusierOneOnAQuickMachine` guards that; it was not run on the fleet again.

@@ -102,6 +102,28 @@ class BalanceByWaitTest {
   }
 
   @Test
+  void aNodeGetsNoPrimaryFromAPeerWithWhichItHasYetToCatchUp() {
+    try (Story story = new Story(1, "fleet.partitions", 600, "fleet.disk_mb_s", 20)) {
+      story.stop(0, Machine::kill);
+      for (int user = 0; user < 3000; user++) {
+        story.client.send("append", "u" + user / 10, "m".repeat(20_000));
+        story.run(ofMillis(3));
+      }
+      story.start(0);
+      story.await(() -> story.configs().anyMatch(config -> config.primary().node() == 0));
+
+      long peersAhead =
+          story
+              .configs()
+              .filter(config -> config.member(0) == null)
+              .map(Config::primary)
+              .distinct()
+              .count();
+      assertTrue(peersAhead < 2, "it is behind both");
+    }
+  }
+
+  @Test
   void aGrownFleetEvensOutItsPrimaries() {
     try (Story story =
         new Story(
@@ -148,6 +170,46 @@ class BalanceByWaitTest {
   }
 
   @Test
+  void norIfOneOfThemIsHeldUpNowAndThen() {
+    Report report =
+        run(
+            Scenario.parse(
+                """
+                fleet = { nodes = 3, partitions = 60 }
+                workload = { users = 20_000, zipf = 0, in_flight = 300 }
+                settings = { streams = 0, cpu_write = "600us", cpu_message = "100us" }
+                [[fault]]
+                at = "0s"
+                do = "repeated_pauses"
+                target = "node:0"
+                gap = "1s"
+                longest = "60ms"
+                for = "10s"
+                """));
+    assertEquals(0, report.number("reconfigurations"));
+  }
+
+  @Test
+  void aNodeThatKeepsLosingTimeGetsNothingBackUntilThatEnds() {
+    try (BusyFleet fleet = new BusyFleet(1, 6)) {
+      Machine node = fleet.story.node(0);
+      node.slowWorkers(60_000_000);
+      fleet.story.await(() -> fleet.led(0) == 0);
+      node.slowWorkers(0);
+      fleet.story.nodes().forEach(each -> each.scaleProcessorTime(20));
+      for (int stop = 0; stop < 200; stop++) {
+        node.pause();
+        fleet.story.run(ofMillis(20));
+        node.resume();
+        fleet.story.run(ofMillis(27));
+      }
+      assertEquals(0, fleet.led(0));
+
+      fleet.story.await(() -> fleet.led(0) >= BusyFleet.EVEN_SHARE - 4);
+    }
+  }
+
+  @Test
   void hotKeysThatShareANodeArePartedAndThenStay() {
     String hot = "users = 3; zipf = 0; rate = 720";
     Report parted = run(hot);
@@ -169,7 +231,10 @@ class BalanceByWaitTest {
   private static Report run(String load, String call) {
     String text =
         "[fleet]; nodes = 3; partitions = 60; [workload]; %s; [settings]; cpu_call = '%s'";
-    Scenario scenario = Scenario.parse(text.formatted(load, call).replace("; ", "\n"));
+    return run(Scenario.parse(text.formatted(load, call).replace("; ", "\n")));
+  }
+
+  private static Report run(Scenario scenario) {
     Report report = new Simulation(scenario, Subject.inbox(), 1).run().report();
     assertEquals(List.of(), report.violations());
     return report;

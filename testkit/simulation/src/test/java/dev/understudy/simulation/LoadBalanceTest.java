@@ -110,6 +110,21 @@ class LoadBalanceTest {
   }
 
   @Test
+  void aPassingOverloadMovesOnePrimaryOnceAndNothingBack() {
+    int[] hot = heat(2, 60, config -> config.primary().node() == 0);
+    List<Config> before = configs();
+    story.run(Duration.ofSeconds(10));
+    List<Config> parted = configs();
+    assertNotEquals(primaryOf(hot[0]), primaryOf(hot[1]));
+    assertEquals(PARTITIONS - 1, parted.stream().filter(before::contains).count());
+
+    story.run(Duration.ofSeconds(35));
+    Arrays.fill(rates, 0);
+    story.run(Duration.ofSeconds(45));
+    assertEquals(parted, configs());
+  }
+
+  @Test
   void aSkewThatKeepsNoCallWaitingMovesNothing() {
     heat(2, 20, config -> config.primary().node() == 0);
     List<Config> before = configs();

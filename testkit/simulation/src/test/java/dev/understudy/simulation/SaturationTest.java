@@ -113,7 +113,7 @@ class SaturationTest {
     story.node(0).scaleProcessorTime(235);
     long waited = longestWaitMillis(6000);
     assertTrue(waited > 50, "the node was meant to fall behind");
-    assertAtMost(1000, waited);
+    assertAtMost(600, waited);
     assertAtMost(100, longestWaitMillis(10_000));
     story.node(0).scaleProcessorTime(100);
     story.await(() -> led(0) >= EVEN_SHARE * 6 / 7);
