@@ -1,4 +1,4 @@
-# The node beyond a cut goes on, and the clients wait (open)
+# The node beyond a cut went on, and the clients waited
 
 **Found by** a tester's recorded history. Of three nodes, one is cut off from a second, from the leading manager and from the client. The third is paused. Calls waited 26 s, until the faults ended, though the client reached every manager and an intact replica. No answer was wrong.
 
@@ -6,7 +6,7 @@
 
 Calls waited only where the pause came at least 0.3 s after the cut. By then the client's node had been dropped, and the other two had committed writes without it. No choice of primary helps, so of the options below only the last does. The script pauses after 0.3 s, and passed four runs of four on f0b6ed9a with waits of under 11 s.
 
-**Not tried.**
+**Options.**
 
 | Option | Doubt |
 |---|---|
@@ -14,4 +14,9 @@ Calls waited only where the pause came at least 0.3 s after the cut. By then the
 | Clients complain to the managers, who then move the role | Two groups of clients can want opposite things, and a dropped member has to catch up first. |
 | A manager or node passes a client's calls on to a primary that the client cannot reach | It removes the cause, and needs no change of roles. But it puts calls through the managers, so it needs a bound, and a rule for rights under TLS. |
 
-**Tests.** `BeyondACutTest.callsAlsoGoOnIfItWasDroppedBeforeThePause`, which is marked, and `checks/bugs/history/node-beyond-a-cut-goes-on-alone`.
+**Fix.** The last. A client that has reached neither a primary nor a backup for 4 s asks any node that it knows to relay. If the primary is silent to that node too, it opens a tunnel through each manager in turn.
+A manager gets calls only once the primary has greeted it, so a dead primary costs it a dial and no more. It drops a tunnel that has 8 MiB waiting. Rights need no rule, since every certificate may call the service.
+
+A client that knows more than eight working nodes does not ask them: a primary that reaches none of those stays out of its reach. Watches and consumers take no tunnel. It has not been run under TLS.
+
+**Tests.** `BeyondACutTest.callsAlsoGoOnIfItWasDroppedBeforeThePause` and `checks/bugs/history/node-beyond-a-cut-goes-on-alone`.

@@ -4,6 +4,7 @@ import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Route;
 import dev.understudy.protocol.routes.Directory;
 import dev.understudy.protocol.routes.Routes;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,12 @@ final class LaneRouter {
 
   /** The same if its machine is silent too, which its peers would have acted on much sooner. */
   private static final long RELAY_AROUND_CUT_AFTER_NANOS = 120_000_000;
+
+  /** By then a failover has come, if any can. A node that was a member may still find a way. */
+  private static final long RELAY_BY_ANY_AFTER_NANOS = 4_000_000_000L;
+
+  /** Among more, a primary that lives finds a stand-in, which is then a backup to relay through. */
+  private static final int FEW_NODES = 8;
 
   /** A replica holds a question for a second at most, so after this its answer has been lost. */
   private static final long LOCATE_EVERY_NANOS = 1_100_000_000;
@@ -66,6 +73,7 @@ final class LaneRouter {
     boolean cutOff = primary != null && primary.isCutOff() && !primary.isSuspected();
     if (unreachable >= (cutOff ? RELAY_AROUND_CUT_AFTER_NANOS : RELAY_AFTER_NANOS)) {
       chosen = relay(lane, now);
+      chosen = chosen == null && unreachable >= RELAY_BY_ANY_AFTER_NANOS ? anyRelay(lane) : chosen;
       // Looking at the backups may have evicted the primary's link.
       chosen = chosen == null ? links.to(node) : chosen;
     }
@@ -96,6 +104,16 @@ final class LaneRouter {
       }
     }
     return null;
+  }
+
+  private @Nullable NodeConnection anyRelay(Lane lane) {
+    List<NodeConnection> well =
+        links.someThatAreWell(FEW_NODES + 1).stream()
+            .sorted(Comparator.comparingInt(link -> link.node))
+            .toList();
+    return well.isEmpty() || well.size() > FEW_NODES
+        ? null
+        : well.get(Math.floorMod(lane.relayChoice, well.size()));
   }
 
   /** Asks the partition's replicas, or failing them a manager, as far as that is due. */

@@ -160,6 +160,9 @@ public sealed interface CallMessage {
   /** Under split clocks, readers start from this, while ids need the later time of a pong. */
   record EarlierTime(long wallMillis) implements CallMessage {}
 
+  /** Begins a tunnel to that node. The manager repeats it once the node has greeted. */
+  record Through(int node) implements CallMessage {}
+
   /** What a client learned at its start, and may have changed since. */
   record Bearings(int level, List<Address> managers) implements CallMessage {}
 
@@ -204,6 +207,7 @@ public sealed interface CallMessage {
           .with(7, Age.class)
           .with(40, Share.class)
           .with(41, Traced.class)
+          .with(60, Through.class)
           .with(80, Suspected.class)
           .with(81, AskForSuspects.class)
           .with(

@@ -1,5 +1,6 @@
 package dev.understudy.manager;
 
+import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.manager.decide.LogKeepers;
 import dev.understudy.manager.group.Coordinator;
@@ -11,12 +12,14 @@ import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.link.NodeLinks;
 import dev.understudy.manager.serve.RouteServer;
 import dev.understudy.manager.serve.StatusView;
+import dev.understudy.manager.serve.Tunnel;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.Doubts;
 import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.manager.state.NodeRecord;
 import dev.understudy.manager.state.Outcomes;
 import dev.understudy.manager.state.Snapshot;
+import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Era;
 import dev.understudy.protocol.Member;
@@ -120,12 +123,19 @@ public final class Manager {
             this::isUpToDate,
             counter);
     switchboard.accept(Hello.Purpose.OPERATIONS, OperatorMessage.CODEC, Operators::new);
+    switchboard.accept(
+        Hello.Purpose.TUNNEL, CallMessage.CODEC, () -> new Tunnel(switchboard, this::addressOf));
     raft = Raft.start(env, switchboard, options.raft(), new Log());
     leaderReachability =
         new LeaderReachability(env, raft, options.id(), node -> state.isDown(node));
     rebuilds =
         new Rebuilds(
             new Coordinator(env, options.id(), options.address(), raft, links, this::memory));
+  }
+
+  private @Nullable Address addressOf(int node) {
+    NodeEntry entry = state.find(node);
+    return entry == null ? null : entry.record().address();
   }
 
   /** Recovers from the disk, listens, and joins the other managers. */

@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.emulator.Machine;
-import dev.understudy.marks.ExpectedToFail;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -20,9 +19,6 @@ class BeyondACutTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "it has missed writes, and only the managers reach the node that has them",
-      with = "^unanswered writes")
   void callsAlsoGoOnIfItWasDroppedBeforeThePause() {
     assertAllAreAnswered(1500, false);
   }

@@ -139,7 +139,9 @@ public record Hello(
     /** Between nodes, for messages between keys. */
     MAIL,
     /** From a client to a node, for the events of consumer groups. */
-    CONSUMERS;
+    CONSUMERS,
+    /** From a node to a manager, for calls to a primary that it cannot reach. From level 3. */
+    TUNNEL;
 
     boolean isOpenTo(Rights rights) {
       return rights == Rights.ALL
@@ -148,7 +150,7 @@ public record Hello(
             case OPERATIONS, BACKUPS -> rights == Rights.OPERATOR;
             case COPY, LOGS -> isServedBy(rights) || rights == Rights.OPERATOR;
             case REPLICATION, RAFT, MAIL -> isServedBy(rights);
-            case REPORTS -> rights.isServer();
+            case REPORTS, TUNNEL -> rights.isServer();
           };
     }
 
@@ -158,7 +160,7 @@ public record Hello(
           || switch (this) {
             case CALLS, WATCHES, CONSUMERS, REPLICATION, COPY, BACKUPS, LOGS, MAIL ->
                 rights == Rights.NODE;
-            case ROUTES, OPERATIONS, REPORTS, RAFT -> rights == Rights.MANAGER;
+            case ROUTES, OPERATIONS, REPORTS, RAFT, TUNNEL -> rights == Rights.MANAGER;
           };
     }
   }

@@ -20,11 +20,16 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
 
-/** Passes requests on for clients that cannot reach a primary, as an ordinary client of it. */
+/**
+ * Passes requests on for clients that cannot reach a primary, as an ordinary client of it. If the
+ * primary is silent to this node too, it tries a tunnel through each manager in turn.
+ */
 final class Relay {
   private static final int MAX_OPEN_REQUESTS = 16_384;
   private static final long MAX_BACKLOG_BYTES = 8 << 20;
   private static final long PATIENCE_NANOS = 1_500_000_000L;
+
+  private static final int DIRECT = -1;
 
   private final NodeParts parts;
   private final IntConsumer onNotGreeted;
@@ -46,7 +51,7 @@ final class Relay {
       return false;
     }
     parts.env().reached("request relayed");
-    byPrimary.computeIfAbsent(node, unused -> new Hop(node, address)).pass(caller, request);
+    byPrimary.computeIfAbsent(node, unused -> new Hop(node, address, DIRECT)).pass(caller, request);
     return true;
   }
 
@@ -58,6 +63,7 @@ final class Relay {
         long quietNanos = now - hop.activeAt;
         if (quietNanos > PATIENCE_NANOS) {
           hop.end();
+          hop.tryNextWay();
         } else if (quietNanos > PATIENCE_NANOS / 3) {
           hop.ping();
         }
@@ -67,6 +73,10 @@ final class Relay {
 
   private final class Hop implements Channel.Handler<CallMessage> {
     private final int node;
+
+    /** The place of a manager in their list, or {@link #DIRECT}. */
+    private final int way;
+
     private final Channel<CallMessage> channel;
     private final Map<Long, Passed> open = new LinkedHashMap<>();
     private final Upload upload = new Upload();
@@ -76,15 +86,33 @@ final class Relay {
     private boolean pinged;
     private boolean greeted;
 
-    Hop(int node, Address address) {
+    Hop(int node, Address address, int way) {
       this.node = node;
-      channel = parts.switchboard().connect(address, Hello.Purpose.CALLS, CallMessage.CODEC, this);
+      this.way = way;
+      Hello.Purpose purpose = way == DIRECT ? Hello.Purpose.CALLS : Hello.Purpose.TUNNEL;
+      channel = parts.switchboard().connect(address, purpose, CallMessage.CODEC, this);
+      activeAt = parts.clock().awakeNanos();
+      if (way != DIRECT) {
+        channel.send(new CallMessage.Through(node));
+      }
       channel.receivePieces();
       clock.set(0, parts.env().nanos());
     }
 
+    /** A node that refuses connections is dead, so only silence leads here. */
+    void tryNextWay() {
+      List<Address> managers = parts.managers().addresses();
+      if (!greeted && way + 1 < managers.size() && parts.switchboard().level() >= Levels.THIRD) {
+        byPrimary.put(node, new Hop(node, managers.get(way + 1), way + 1));
+      }
+    }
+
     void pass(Caller caller, Request request) {
-      if (open.size() >= MAX_OPEN_REQUESTS || channel.backlogBytes() > MAX_BACKLOG_BYTES) {
+      if (way != DIRECT && !greeted) {
+        // Most silent primaries are dead, and the managers must not get their calls.
+        caller.redirect(request.tag(), request.partition(), CallMessage.Status.NOT_PRIMARY);
+        return;
+      } else if (open.size() >= MAX_OPEN_REQUESTS || channel.backlogBytes() > MAX_BACKLOG_BYTES) {
         caller.refuseForNow(request.tag());
         return;
       }
@@ -125,7 +153,13 @@ final class Relay {
 
     @Override
     public void onOpen(Channel<CallMessage> opened, Hello hello) {
-      greeted = hello.sender().node() == node;
+      if (way == DIRECT) {
+        onGreeted(hello.sender().node());
+      }
+    }
+
+    private void onGreeted(int by) {
+      greeted = by == node;
       clock.set(0, parts.env().nanos());
       if (!greeted) {
         end();
@@ -146,6 +180,9 @@ final class Relay {
         if (passed != null) {
           passed.caller().answer(passed.tag(), response.status(), response.body());
         }
+      } else if (message instanceof CallMessage.Through opened) {
+        parts.env().reached("requests are relayed through a manager");
+        onGreeted(opened.node());
       } else if (message instanceof CallMessage.Pong) {
         upload.onPong(activeAt);
       } else if (message instanceof CallMessage.Age age) {
@@ -161,7 +198,7 @@ final class Relay {
     void end() {
       channel.close();
       byPrimary.remove(node);
-      if (!greeted) {
+      if (!greeted && way == DIRECT) {
         onNotGreeted.accept(node);
       }
       for (Passed passed : open.values()) {
