@@ -15,7 +15,7 @@ import java.util.Map;
 public abstract class SendingInbox<T extends Inbox> extends ForwardingInbox<T> {
   private static final int USERS = 8;
   private static final String COPY = "copy of ";
-  static final String LAST_COPY = "last " + COPY;
+  private static final String LAST_COPY = "last " + COPY;
 
   private final Outbox<Inbox> outbox;
 

@@ -24,11 +24,7 @@ public final class SharedCluster {
   public static final List<Class<?>> CLASSES =
       List.of(First.class, KeptRelay.class, StoredShelf.class);
 
-  /**
-   * What has come back is passed on no further, or each message would cause more than one other.
-   */
-  private static final String COPY = SendingInbox.LAST_COPY + "a relay ";
-
+  private static final String COPY = "relayed ";
   private static final int USERS = 8;
 
   private SharedCluster() {}
@@ -65,7 +61,7 @@ public final class SharedCluster {
     @Override
     public long append(String user, String body) {
       long id = inbox.append(user, body);
-      if (id % 4 == 2 && !body.startsWith(SendingInbox.LAST_COPY)) {
+      if (id % 4 == 2 && !body.startsWith(COPY)) {
         relays.send(relay -> relay.append("u" + Math.floorMod(user.hashCode(), USERS), body));
       }
       return id;
