@@ -41,7 +41,9 @@ final class Gathering {
   private int roundsApart = 1;
   private boolean isChosen;
   private Pace usual = new Pace(0, false);
-  private double keptShare = LEAST_KEPT_SHARE;
+
+  /** It begins low, so that one lucky trial does not decide. */
+  private double keptShare = 0.75;
 
   // Since the phase began.
   private long sinceNanos;
