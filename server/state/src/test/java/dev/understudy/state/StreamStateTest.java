@@ -1,5 +1,7 @@
 package dev.understudy.state;
 
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Section;
 import static dev.understudy.state.StreamHistory.STREAM;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -32,6 +34,40 @@ class StreamStateTest {
     history.assertExact(history.primary);
     history.assertExact(backup);
     assertEquals(List.of(STREAM), backup.states.partitions());
+  }
+
+  /** Partitions 3 and 4 get the same runs, so nothing but its owner tells their pages apart. */
+  @Test
+  void aSectionDoesNotJoinThePageThatItsPartitionHasGivenBack() {
+    StreamHistory history = new StreamHistory(new World(1));
+    history.write(300);
+    List<Section> own =
+        history.entries.stream()
+            .flatMap(entry -> entry.sections().stream())
+            .filter(section -> section.partition() == 3)
+            .toList();
+    StateRig backup = StreamHistory.replica(history.primary.world);
+    backup.workers = 1;
+    backup.settings = StateSettings.DEFAULTS;
+    StreamHistory.restart(backup);
+    PartitionState state = backup.states.partition(STREAM);
+    for (int next = 0; next < own.size(); next++) {
+      for (int partition : new int[] {3, 4}) {
+        Section section = new Section(partition, own.get(next).termBefore(), own.get(next).run());
+        state.apply(Entry.ofSections(1, state.appliedIndex() + 1, 0, List.of(section)));
+        assertEquals(section.run().lastIndex(), backup.states.inStream(partition).appliedIndex());
+        // The first come in a burst, which makes the backup join them.
+        if (next > own.size() - 20 && partition == 3) {
+          backup.value(backup.states.inStream(4), "c0");
+          backup.value(backup.states.inStream(3), "c0");
+        }
+      }
+    }
+
+    history.assertExact(backup, 3, 300);
+    assertEquals(
+        backup.value(backup.states.inStream(3), "c1"),
+        backup.value(backup.states.inStream(4), "c1"));
   }
 
   @Test
