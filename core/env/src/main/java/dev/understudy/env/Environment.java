@@ -148,6 +148,7 @@ public interface Environment {
    * Lets threads that wait for this core go first, and returns how long they took. It is for work
    * beside the loop that is in no hurry, and must decide nothing but whether to do so again.
    */
+  @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
   default long giveWay() {
     long startNanos = System.nanoTime();
     Thread.yield();

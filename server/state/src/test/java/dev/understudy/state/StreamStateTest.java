@@ -1,7 +1,5 @@
 package dev.understudy.state;
 
-import dev.understudy.protocol.Entry;
-import dev.understudy.protocol.Section;
 import static dev.understudy.state.StreamHistory.STREAM;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -10,7 +8,9 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.World;
+import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.PartitionRanges;
+import dev.understudy.protocol.Section;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
