@@ -65,6 +65,17 @@ class LatePrimaryTest {
   }
 
   @Test
+  void bothBackupsShareItsStreams() {
+    try (Story wide = new Story(1, "settings.store", "disk", "fleet.nodes", 3, "fleet.partitions", 48, "settings.streams", 24)) {
+      wide.run(ofSeconds(6));
+      wide.node(0).pause();
+      wide.run(ofMillis(330));
+      assertEquals(24, wide.configs().filter(each -> each.primary().node() == 1).count());
+      assertEquals(24, wide.configs().filter(each -> each.primary().node() == 2).count());
+    }
+  }
+
+  @Test
   void aShortPauseMovesNothing() {
     long version = story.config().version();
     story.node(primary).pause();

@@ -41,6 +41,8 @@ final class Depositions {
         facts.agenda.reached("manager: a late primary is deposed");
         note(draft.primary());
         draft.appoint(facts.choosePrimary(draft, able), false);
+        // The next choice must see this one.
+        facts.state.place(draft.config(), draft.notes());
       }
     }
   }

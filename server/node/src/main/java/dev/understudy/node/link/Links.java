@@ -175,6 +175,10 @@ public final class Links {
     load = own;
   }
 
+  public PeerMessage.@Nullable Load announced() {
+    return load;
+  }
+
   public Collection<Link> all() {
     return byPeer.values();
   }

@@ -1,7 +1,7 @@
 package dev.understudy.node.replica.protocol;
 
 import dev.understudy.node.link.Link;
-import dev.understudy.node.link.PeerMessage;
+import dev.understudy.node.link.PeerMessage.Load;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.report.ReportMessage;
@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the managers to replace a stream's primary that two other holders find late. It may be
@@ -17,6 +18,8 @@ import java.util.Map;
  */
 final class LatePrimaries {
   private static final long AGAIN_NANOS = 100_000_000L;
+  private static final double LEAST_LED_SHARE = 0.75;
+  private static final long QUEUE_MARGIN_MICROS = 10_000;
 
   private final ReplicaHost node;
   private long reviewedNanos;
@@ -94,16 +97,21 @@ final class LatePrimaries {
   }
 
   /**
-   * A pause may end at any moment, so it is not worth swamping a successor. One that leads far less
-   * than the primary is cold or slow, and the other would have to take all.
+   * A pause may end at any moment, so it is not worth swamping a successor. If one has no room, the
+   * other would have to take all.
    */
   private boolean isWorthItForAPause(Link late, Link second) {
+    Load paused = late.load();
     return node.changeCosts.areAffordable()
-        && 2 * Math.min(node.primaries, primariesOf(second)) >= primariesOf(late);
+        && paused != null
+        && doesAsWell(node.links.announced(), paused)
+        && doesAsWell(second.load(), paused);
   }
 
-  private static int primariesOf(Link link) {
-    PeerMessage.Load told = link.load();
-    return told == null ? 0 : told.primaries();
+  /** One that leads much less is cold or slow, though it may have no queue. */
+  private static boolean doesAsWell(@Nullable Load successor, Load paused) {
+    return successor != null
+        && successor.primaries() >= LEAST_LED_SHARE * paused.primaries()
+        && successor.queueMicros() <= 2 * paused.queueMicros() + QUEUE_MARGIN_MICROS;
   }
 }
