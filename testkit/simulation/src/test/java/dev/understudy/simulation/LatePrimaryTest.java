@@ -66,7 +66,17 @@ class LatePrimaryTest {
 
   @Test
   void bothBackupsShareItsStreams() {
-    try (Story wide = new Story(1, "settings.store", "disk", "fleet.nodes", 3, "fleet.partitions", 48, "settings.streams", 24)) {
+    try (Story wide =
+        new Story(
+            1,
+            "settings.store",
+            "disk",
+            "fleet.nodes",
+            3,
+            "fleet.partitions",
+            48,
+            "settings.streams",
+            24)) {
       wide.run(ofSeconds(6));
       wide.node(0).pause();
       wide.run(ofMillis(330));
