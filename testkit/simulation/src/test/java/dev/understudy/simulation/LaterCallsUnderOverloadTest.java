@@ -25,6 +25,11 @@ class LaterCallsUnderOverloadTest {
     assertHolds(9_700_003_495L);
   }
 
+  @Test
+  void aRestartedNodeDoesNotPutABacklogOfMessagesInFrontOfCallers() {
+    assertHolds(9_910_000_996L);
+  }
+
   static LongStream timings() {
     return LongStream.range(1795, 1795 + 150);
   }

@@ -8,6 +8,9 @@ final class CallPace {
   /** The time of a smaller batch tells mostly of wake-ups. */
   private static final int LEAST_CALLS = 8;
 
+  /** Until some are timed. Otherwise a new process would run any backlog of messages at once. */
+  private static final long PRESUMED_NANOS = 100_000;
+
   private long latestNanos;
   private long nanosEach;
 
@@ -25,7 +28,11 @@ final class CallPace {
 
   /** The first few count for nothing, so that batches stay large enough to correct the pace. */
   long nanosBehind(int calls) {
-    return nanosFor(Math.max(0, calls - LEAST_CALLS));
+    return Math.max(0, calls - LEAST_CALLS) * likelyNanosEach();
+  }
+
+  long likelyNanosEach() {
+    return nanosEach == 0 ? PRESUMED_NANOS : nanosEach;
   }
 
   /** What a call would cost if a full batch cost that much, however few rows it touches. */

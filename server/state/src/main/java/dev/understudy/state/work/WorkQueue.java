@@ -284,7 +284,8 @@ public final class WorkQueue {
 
   /** How long a timer or a message takes, with the work around the service's code. */
   public long laterCallNanos() {
-    return Math.min(pace.nanosFor(1), Math.max(LEAST_LATER_NANOS, agenda.laterPace.nanosEach()));
+    return Math.min(
+        pace.likelyNanosEach(), Math.max(LEAST_LATER_NANOS, agenda.laterPace.nanosEach()));
   }
 
   /** How long a partition's calls beyond its share will take. */
