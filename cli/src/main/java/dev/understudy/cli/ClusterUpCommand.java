@@ -81,7 +81,7 @@ final class ClusterUpCommand implements Callable<Integer> {
       names = "--partitions",
       paramLabel = "P",
       description =
-          "Default: 75 for each node. With streams at least 7200, if all rows belong to keys and no messages are sent.")
+          "Default: 75 for each node. With streams at least 7200, if all rows belong to keys.")
   private @Nullable Integer partitions;
 
   @Option(

@@ -43,6 +43,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -331,6 +332,36 @@ class ErasureTest {
     assertErased(rig.await(rig.send(delayed.get(1), "note", "ann", "secret", 1)));
     assertEquals(1, rig.await(rig.send(delayed.get(2), "note", "bob", "not erased", 1)));
     assertEquals(List.of(), rowsOf("ann"));
+  }
+
+  @Test
+  void norOnANodeThatDoesNotYetHostAnAddedService() {
+    begin(InTables.class, false);
+    int older = (rig.primary() + 1) % 3;
+    BoundService several =
+        Services.bind(List.of(InTables.class, AddedServiceTest.Alone.class), Map.of());
+    rig.restart((older + 1) % 3, several);
+    rig.restart((older + 2) % 3, several);
+    giveThePrimaryTo((older + 1) % 3);
+    RequestId delayed = rig.newId();
+    rig.run(1);
+    erase("ann", false);
+
+    giveThePrimaryTo(older);
+
+    assertErased(rig.await(rig.send(delayed, "note", "ann", "secret", 1)));
+  }
+
+  private void giveThePrimaryTo(int wanted) {
+    if (rig.primary() != wanted) {
+      List<Machine> others = new ArrayList<>(rig.nodes);
+      others.remove(wanted);
+      others.forEach(Machine::pause);
+      rig.run(5);
+      others.forEach(Machine::resume);
+      rig.awaitWhole();
+    }
+    assertEquals(wanted, rig.primary());
   }
 
   private static void assertErased(Object answer) {

@@ -302,7 +302,12 @@ final class Instance {
       Request request = Objects.requireNonNull(call().request());
       long wallMillis = request.entry().wallMillis();
       long madeMillis = request.handler() == null ? request.write().issuedMillis() : wallMillis;
-      Erasure.note(store, erasedNameIn(name), request.write(), Math.min(madeMillis, wallMillis));
+      // Until another service is enabled, a successor may host only this one and look under the
+      // key.
+      boolean isAlone =
+          schema().addedServices().stream().noneMatch(shared.host.events()::isEnabled);
+      byte[] noted = isAlone ? key() : erasedNameIn(name);
+      Erasure.note(store, noted, request.write(), Math.min(madeMillis, wallMillis));
       erasedMillis = UNREAD;
     }
   }
