@@ -148,11 +148,8 @@ public interface Environment {
    * Lets threads that wait for this core go first, and returns how long they took. It is for work
    * beside the loop that is in no hurry, and must decide nothing but whether to do so again.
    */
-  @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
   default long giveWay() {
-    long startNanos = System.nanoTime();
-    Thread.yield();
-    return System.nanoTime() - startNanos;
+    return 0;
   }
 
   /** Notes that a call has begun on this loop, whose rate tells whether gathering work hurts. */

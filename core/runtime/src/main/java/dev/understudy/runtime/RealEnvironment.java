@@ -200,6 +200,14 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   }
 
   @Override
+  @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
+  public long giveWay() {
+    long startNanos = nanos();
+    Thread.yield();
+    return nanos() - startNanos;
+  }
+
+  @Override
   public void onCall() {
     loop.poller().gathering.onCall();
   }

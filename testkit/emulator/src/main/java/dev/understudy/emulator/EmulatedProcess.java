@@ -212,11 +212,6 @@ final class EmulatedProcess implements Environment {
   }
 
   @Override
-  public long giveWay() {
-    return 0;
-  }
-
-  @Override
   public long workerNanos() {
     return nanos() + workers.blockedNanos();
   }

@@ -113,6 +113,11 @@ public final class FaultyEnvironment implements Environment {
   }
 
   @Override
+  public long giveWay() {
+    return real.giveWay();
+  }
+
+  @Override
   public void onCall() {
     real.onCall();
   }

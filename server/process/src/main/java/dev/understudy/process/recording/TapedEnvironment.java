@@ -81,6 +81,11 @@ public abstract class TapedEnvironment implements Environment {
   }
 
   @Override
+  public long giveWay() {
+    return tape.isReplaying() ? 0 : world().giveWay();
+  }
+
+  @Override
   public void onCall() {
     tape.act(() -> world().onCall());
   }
