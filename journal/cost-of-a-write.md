@@ -142,3 +142,71 @@ That is the quiet machine's profile. No method takes more than 4.4% by itself, a
 
 A write still visits some 15 objects of its partition on a backup's worker and 25 on the primary's, twice, and a dozen on the loop. Each is cold, since 7,200 partitions and the young generation turn the last cache over within milliseconds.
 Twice the rate needs both of two redesigns: one memtable and one table of ids for each stream, with a partition as a row in flat arrays; and backups that are sent runs and do not build them, which is a fifth of a node.
+
+## The second round
+
+Streams were on. Clusters side by side on the quiet machine differed by up to a fifth with the same build, so single runs could not judge a change. Where it was possible, a change was switched on and off within a run, and each period was compared with its two neighbours.
+
+### What each change gains by itself
+
+| Change | Gain | How it was measured |
+|---|---|---|
+| **Flushes and merges give way.** While they are in no hurry, their thread yields its core after each 64 KB, for at most 20 ms in a step of 1 MB. | **11, 11 and 14% more writes**, with errors of 1.4 to 2.1 | Three clusters, switched every 3 s |
+| **A busy loop [keeps a beat](cost-of-a-turn.md)** | At 40% of the peak, about 30% of a node's time and half of a client's. Nothing at the peak. | Single runs |
+| **A section joins its page without a visit to its partition.** `StagedRuns` keeps what it knows in one array, has pages of 4 KB so that every partition gets one, and lends them to the worker with no copy. | The loop's applying went from 7.4 to 5.9% of a node. A write allocates 3.3 KB, where the same method gave 3.6 before. | Both builds at once on the same busy cores |
+| A flush reads a small memtable in order before it walks it | Its waits for items, 0.5% of a node, left the profile. | One profile each, on a busy machine |
+
+The first was a surprise, since flushes and merges are only 8% of the work. But a step kept the loop or a worker off its core for 3 to 4 ms, and every write needs all three nodes, so one node's step idled the others.
+Niceness 10 for that thread gave 10% too. But Java 17 cannot set it, a process without privileges cannot take it back when the store falls behind, and a yield can simply be left out. A period of 3 s can put some merging off into the next, so the lasting gain may be less. It was measured on Linux 7.3 only, and what a yield does differs among kernels.
+
+### What did not work
+
+| Tried | Result |
+|---|---|
+| A loop for each core | 110,000 writes/s beside 133,000 with one, in the same round. It fills the idle time with shorter turns. Runs of other rounds, at 154,000 and 160,000, had misled us. |
+| One worker in place of two | 140,000 beside 139,000 |
+| Workers at niceness 6, on top of the merges' | 8% where the merges' alone gave 10 |
+| The loop pinned to one core, and the workers to the other | 1.4%, with an error of 1.7 |
+| A flush gives way until a quarter of its room is frozen | 1.8%, with an error of 1.5, on nodes of one core. Removed. |
+| A backup reads its whole small memtable before it applies a page | No share changed. The searches that cost are in busy keys' large groups. Removed. |
+| The JVM's own inlining | After 35 s its compiler still took two thirds of a core. |
+
+### The compiler's limits stay again
+
+With the JVM's own traps the loop and workers take 9.0 µs a write in place of 10.3. These are three rounds at 70,000 writes/s, with the longest wait in ms:
+
+| Options | At a kill | At a power loss 24 s after that node's return |
+|---|---|---|
+| **As they are** | 111; 178; 166 | 589; 409; 643 |
+| The JVM's own thresholds | 151; 173; 138 | 2,195; 548; 553 |
+| The JVM's own traps | 163; 192; 243 | 880; 716; 536 |
+
+Traps lengthened five of the six. In two earlier runs they had not, with 82 and 113 ms. Those clusters were reconfiguring a hundred partitions a second with no fault, which probably kept a failover's branches in the compiled code.
+
+### The roofline, and what stands in the way
+
+This is a profile of the quiet machine at 126,000 writes/s, before merges gave way. Each figure is a node's time for one of the cluster's writes, a third of which it leads.
+
+| Part | µs | The least, by [the roofline](#the-roofline) |
+|---|---|---|
+| The loop: requests, results, entries and commits of its own partitions | 2.3 | |
+| The loop: a backup's entries | 0.7 | |
+| The loop's other work, sockets and the log | 2.5 | |
+| Workers: calls | 1.8 | |
+| Workers: applying | 1.4 | |
+| All of those | 8.7 | 2.2 to 2.9 |
+| Workers: fetching into the processor's cache | 2.1 | 0.3 |
+| Flushes, merges and their files | 1.4 | 0.4 |
+| The compiler, the collector and the rest | 1.3 | |
+| In all | 13.5 | 2.9 to 3.6 |
+
+2.5 times the release needs about 8 µs. No redesign that we could find gives that without a longer failover:
+
+| Redesign | Worth, by that profile | Why it was not built |
+|---|---|---|
+| Backups that only log, and are sent runs | A fifth | A takeover would first replay up to 2 s of writes, which takes about 0.2 s. |
+| Backups that build a memtable just before its flush | 4%, now that a page has a dozen writes | It would triple what a takeover must apply. |
+| The primary applies as a call runs | 6% | A deposed primary would have to drop its memtables and replay its log. |
+| The primary applies with the partition's next call | 2% | Too small to measure here. |
+| Under 1 KB allocated | 3%: the collector takes 1 to 2% | The rows and results that a service's methods are given and return are a quarter of the 3.3 KB by themselves. |
+| Deleting the workers' prefetching | Not tried | It takes 15%, but those are misses that would otherwise not overlap. The loop's own is gone. |
