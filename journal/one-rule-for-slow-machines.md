@@ -255,3 +255,42 @@ Later, with lagging backups left out and the margins for busy nodes, each shape 
 Leaving lagging backups out is to replace `CongestionLimit`, `NarrowPeer`, the time-out in `Proposer.considerDrops`, and the rest of `OverloadedMachines` and `StrainGauge`. A shorter lease can follow that.
 
 `StoppedPrimaryHandover` and `StuckCopies` deal with a stopped state and a stuck copy, and not with slowness, so they stay. A node that stays left out must in the end be replaced, as a dead one is.
+
+## A queue that stands
+
+### The problem
+
+Equal nodes at a closed loop's peak traded primaries. A trace of three real nodes showed why. Their waits swung between 3 and 50 ms from one tenth of a second to the next, and their ticks ran up to 11 ms late. Late ticks counted as time lost to the host, and that waived the margin for busy nodes. There were three margins by then, each added for one test.
+
+But a pause delays a write whoever leads, as a slow sync does. Only a queue that does not empty is cured by leading less. So a node now goes by the least wait of the last 100 ms, and one that is stopped is [left out or deposed](../docs/lagging-backups.md).
+
+### What each change gave
+
+These are emulated. *Flat out* is `SaturationTest`'s node at 235%, whose longest wait is 208 ms for good if nothing moves.
+
+| Change | What showed without it |
+|---|---|
+| The standing queue, and one margin from the receiver's load | A closed loop with one node that pauses made 12 changes, and now makes none. |
+| The margin takes the load that the receiver would have with the giver's work. | A closed loop's callers piled up at one node, and left its peers 80% busy: 14 changes. |
+| It takes the receiver's highest load of the last seconds, and that of the last tenth. | The mean over half a second said 45% as an overload began everywhere. Three of 110 drawn overloads moved roles. One still does, beside a node that has room. |
+| Nothing moves beside a partition with four fifths of the work. | The three saved floods made 4 to 204 changes. Their other keys now wait 35 to 70 ms in place of 2, at 2 ms a call. |
+| Reads are timed too, but count slowly while no write comes. | Untimed, two keys that were hot with reads stayed together. Timed like writes, each read-back at the end of a run moved roles. |
+| A load figure is sent only when it has changed. | It doubled the messages of each heartbeat, and took 8% of the flat-out node. |
+| The pace follows the queue's growth, and not its length. | Each handover costs its giver 19 messages, which lengthened the queue, which raised the pace. Flat out, all 40 primaries went, with longest waits of 741 to 1,031 ms. With this row and the last, they are 136 to 495, and 265 in the median of ten seeds. |
+| A node goes on shedding until it has room. | It stopped at 17 to 21 of 40 primaries and never idled, so each later burst cost a handover. |
+
+### What failed
+
+| Tried | What showed |
+|---|---|
+| A wait that grows with the giver's load, as before | A node that works off messages is always full, and shed for that. |
+| A margin of 10 ms | Timers and messages keep callers waiting for 13 to 17. |
+| Four times the ticks' lateness, as the wait for the loop | Timers run first, so ticks are hardly late on a full loop. The calls' own waits show it. |
+| A pace of one handover at a time | The flat-out node's longest wait was 184 to 379 ms, but its writes still waited over 100 ms after 5 s. |
+| Letting a stuck node try any peer with a short queue | In a closed loop it gave 10 of 16 streams to peers that were 93% busy. |
+
+**The 208 ms are not won back.** A call that meets a handover passes the slow loop about nine times and not four. It is abandoned at the release, waits there for the new configuration, and at the successor first for the opening entry and then for its own, each of which the old primary must acknowledge. Running writes behind the opening would save two of those passes.
+
+### Two seeds
+
+202701354999 was an even overload that made 32 changes. 202701351296 had three streams on four nodes, and settled after 1.022 s where 1 is allowed. Both pass now with no move, but their runs on the older build were not traced.
