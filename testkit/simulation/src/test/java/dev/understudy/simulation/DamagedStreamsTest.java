@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.client.Outcome;
 import dev.understudy.emulator.Machine;
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
@@ -132,6 +133,23 @@ class DamagedStreamsTest {
     long seed = 202_701_360_663L;
     Simulation simulation = new Simulation(Drawn.by(seed), Subject.inbox(), seed);
     assertEquals(List.of(), simulation.run().report().violations());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a stream that lacks a member is not divided",
+      with = "still waiting",
+      at = "await")
+  void theOtherPartitionsGetCopiesThoughOneIsDamagedOnTheLastMember() {
+    try (Story story =
+        DamagedRowsTest.storyWithColdRows(
+            "fleet.partitions", 40, "settings.streams", 1, "settings.regroup", 1)) {
+      DamagedRowsTest.spoil(story, 2, "u7", false);
+      List.of(0, 1).forEach(story::wipe);
+      List.of(0, 1).forEach(story::start);
+      story.run(ofSeconds(30));
+      story.await(() -> story.configs().filter(each -> each.isComplete(0)).count() == 39);
+    }
   }
 
   @Test

@@ -42,6 +42,11 @@ public final class RoleDuties {
 
   private final Set<Integer> asked = new TreeSet<>();
   private final Map<Role.Elder, StopNotice> notices = new LinkedHashMap<>();
+
+  /** The streams that were here at the start, of which no partition has shown its mode yet. */
+  private final Set<Integer> unsampled = new TreeSet<>();
+
+  private boolean hasStartedInARestore;
   private Role role = Role.UNKNOWN;
   private @Nullable RoleChange news;
   private long reviewNanos;
@@ -62,6 +67,9 @@ public final class RoleDuties {
     this.mirrors = mirrors;
     parts = mirrors.parts;
     reviewNanos = parts.env().nanos();
+    parts.log().partitions().stream()
+        .filter(number -> number >= mirrors.partitions)
+        .forEach(unsampled::add);
   }
 
   /** For the next report. */
@@ -84,10 +92,32 @@ public final class RoleDuties {
           .heardAddresses()
           .forEach(heard -> tell(new RoleChange(RoleChange.Kind.SOURCE_MOVED, heard, List.of())));
     }
-    if (hasDuty() || !role.isGuarded() || !role.unstopped().isEmpty()) {
+    List.copyOf(unsampled).forEach(this::sample);
+    hasStartedInARestore =
+        hasStartedInARestore && !parts.state().modes().where(Mode.RESTORING::equals).isEmpty();
+    if (hasDuty() || !role.isGuarded() || !role.unstopped().isEmpty() || hasStartedInARestore) {
       List.copyOf(parts.log().partitions()).forEach(this::review);
     }
     reviewNotices(mirrors.termLedHere(0) == 0 ? List.of() : role.unstopped());
+  }
+
+  /** A restore closes all partitions, so one tells whether the others are worth a visit. */
+  private void sample(int stream) {
+    Config config = mirrors.replicas.host.configOf(stream);
+    if (!parts.log().holds(stream)) {
+      unsampled.remove(stream);
+    } else if (config != null
+        && config.primary().equals(parts.log().self())
+        && parts.state().inStream(config.partitions().first()).appliedIndex() > 0) {
+      run(
+          config.partitions().first(),
+          ASK,
+          found -> {
+            unsampled.remove(stream);
+            hasStartedInARestore |= Station.CODEC.fromBytes(found).mode() == Mode.RESTORING;
+          },
+          () -> {});
+    }
   }
 
   /** Whether each partition must be enlisted, or must send its callers elsewhere. */
