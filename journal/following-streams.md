@@ -86,4 +86,3 @@ With 7,200 partitions, and a node of each cluster killed under load, an archive 
 - A standby logs a step for each partition that has entries, and one a minute for each that has none. With many partitions that is a step for each write, where 225 share one among dozens. The position and the time would have to be kept for the stream.
 - After a standby's stream has moved, its lag shows the stored time, up to a minute ago, until each partition has heard the source again.
 - An archive that has fallen behind saves each partition again in a file of its own.
-- After a restart, `status` counts a stream's partition that a restore has closed as serving, until a command has asked it.

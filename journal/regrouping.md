@@ -42,7 +42,19 @@ The design left out the partitions, but then an idle cluster has no shares at al
 - Those under 0.6 with one primary and the same members merge, up to 64 at once, into streams of about 1. One small stream may be left over.
 - A partition that no member can go on with is divided out at once.
 
-Placement still counts streams, and does not weigh them. So it evens nothing out while regroupings are under way: the counts are about to change, and it would copy data in vain.
+## Evening out
+
+Placement first counted streams, and so had to pause while any was regrouped and for 6 s more. The emulated growth had too little load to show what that costs.
+At 30,000 calls/s on real processes, each step's hot keys are divided out one halving after another, and the pauses joined. The fullest of 24 nodes still held 2.3 times the mean, 32 s after the last had joined.
+
+| Option | Verdict |
+|---|---|
+| Pause only for regroupings that the fleet's size causes | A hot key's fragments still count as whole streams, and their nodes give data away for them. |
+| Weigh a stream by its share | Shares change with the load, so data would follow every change. Primaries follow it already, with no copy. |
+| **Weigh a stream by its partitions** | Chosen. No regrouping changes what a node holds, so nothing pauses. Keys are hashed, so partitions stand for bytes, and the balance by space corrects the rest. |
+
+The first layout's streams all weigh the same, though they differ by a partition. Otherwise a cluster with two or three in each would begin by moving them.
+Primaries are still evened out by their count, and that still pauses.
 
 ## Measurements
 
@@ -61,6 +73,7 @@ The last misses the aim of 500 ms. Twelve JVMs shared the four cores there, on a
 ## What failed
 
 - **Regrouping as fast as the ends came.** Ending or beginning a log costs each member's loop about 0.3 ms, so thousands in a row kept writes waiting. A primary now pauses 3 ms for each parent and child.
+- **Asking each partition whether two sets overlap.** A division did that for every stream of the node, several times for each child. With 60,000 partitions it was 36% of the loop's samples in those seconds, and writes waited 779 ms on a quiet machine. Sets are now compared by their runs, and the pause also grows by 30 µs for each partition.
 - **Evening out primaries meanwhile.** The handovers were undone by the next merge, and kept streams from merging. The price is that a node which returns during a gathering leads little until it is over.
 - **Regroupings in quick succession,** as exploration forces them, can starve an archive, and keep a consumer group from setting a bad event aside. The rule of shares waits 2 s for a new stream's load.
 
@@ -69,8 +82,8 @@ None was in the model's rules. It takes the log and the store's list as one disk
 
 ## What is left
 
-1. A stream that lacks a member is not divided. So a partition that is damaged on the *last* member still holds up its stream.
-2. Placement does not weigh streams by their shares, which lie between 0.6 and 2. Only the balance by waits and by space corrects that.
+1. A stream that lacks a member is not divided. So a partition that is damaged on the *last* member keeps the others of its stream on one copy, though they are served. The model regroups only whole streams, and a copy without that partition would need a stored mark that it is lost and not empty.
+2. If a shared run loses its root, and parity cannot restore it, all partitions of its shard are damaged on that node.
 3. An ended log's object stays on the heap until the node restarts.
 4. Four of the model's rules have no planted bug: `END_IN_OWN_TERM`, `STORE_ALL_CHILDREN`, `NOTHING_BESIDE_BASE` and `RECOVER_KEEPS_PARTITIONS`.
 5. No real cluster of 24 nodes has grown this way.

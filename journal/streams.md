@@ -228,8 +228,10 @@ With G come the bounds for each node that are listed under [An idle partition](#
 
 Each rule of the model gets a planted bug in E and F, and exploration draws regroupings with `recover`, rebuilds, restores, switches and upgrades.
 
-**What goes afterwards,** once released clusters have gathered their partitions: `FailoverBacklog`, `PushedConfigs`, `JoinTurns`, `Stagger`, `FailoverWarmUp`, `ReplicaTable`, the managers' cohorts, the likeness in `ConfigList` and `Config.alike`,
-the turns of `WaitingPrimaries`, the crowds of `ReadTurns` and `CatchUpPacer`, and the prefetching of replicas and logs. The workers' prefetching stays, as they still visit partitions.
+**What has gone:** `ReplicaTable`, and the loop's reading ahead of replicas and logs, about 600 lines. With the workers' own, which stays, that had gained lone partitions [12% at the peak](many-partitions.md). Its removal was not timed.
+
+**What can go once no cluster upgrades from release 0.6:** `FailoverBacklog`, `PushedConfigs`, `JoinTurns`, `Stagger`, the managers' cohorts, the likeness in `ConfigList` and `Config.alike`, the turns of `WaitingPrimaries`, and the crowds of `ReadTurns` and `CatchUpPacer`.
+They shorten waits, and a roll restarts every node while its thousands of partitions are still alone. `FailoverWarmUp` stays, since a first failover runs cold code with streams too.
 
 ## Where it stands
 

@@ -54,7 +54,8 @@ import org.jspecify.annotations.Nullable;
  * what they make of that, since its checkers end the run at the first difference.
  */
 final class HeapRig implements AutoCloseable {
-  private static final Settings SETTINGS = Scenario.parse("").settings();
+  /** Each rig says how many streams it has. */
+  private static final Settings SETTINGS = Scenario.parse("[settings]\nregroup = 0").settings();
 
   final World world = new World(1);
   final Machine manager;
