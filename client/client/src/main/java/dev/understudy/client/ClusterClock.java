@@ -9,17 +9,29 @@ import java.util.Arrays;
 final class ClusterClock {
   private static final long SAMPLE_EVERY_NANOS = 10_000_000_000L;
 
+  /** A longer step back is one of the cluster's time, and no error of a sample. */
+  private static final long LONGEST_HALT_MILLIS = 1000;
+
   private final long[] offsets = new long[5];
   private final long[] sampledNanos = new long[offsets.length];
   private int samples;
   private int requests;
   private long offsetMillis;
+  private long reachedMillis = Long.MIN_VALUE;
   private long nextSampleNanos;
   private long beyondHorizonsMillis;
   private long staleAfterMillis = Long.MAX_VALUE;
 
   long millis(long now) {
-    return now / 1_000_000 + offsetMillis;
+    return Math.max(reachedMillis, now / 1_000_000 + offsetMillis);
+  }
+
+  /** It halts in place of going back, since an erasure tells earlier writes by their ids' dates. */
+  private void setOffset(long millis, long now) {
+    long beforeMillis = millis(now);
+    offsetMillis = millis;
+    long backMillis = beforeMillis - (now / 1_000_000 + millis);
+    reachedMillis = backMillis <= LONGEST_HALT_MILLIS ? beforeMillis : Long.MIN_VALUE;
   }
 
   /** For how long the time may have been carried forward. */
@@ -48,7 +60,7 @@ final class ClusterClock {
   void onManagerTime(long wallMillis, long now) {
     if (samples == 0) {
       sampledNanos[0] = now;
-      offsetMillis = wallMillis - now / 1_000_000;
+      setOffset(wallMillis - now / 1_000_000, now);
     }
   }
 
@@ -59,7 +71,7 @@ final class ClusterClock {
     long[] sorted = Arrays.copyOf(offsets, Math.min(samples, offsets.length));
     Arrays.sort(sorted);
     // Of two middle values the later is safer: an id from the future is only kept for longer.
-    offsetMillis = sorted[sorted.length / 2];
+    setOffset(sorted[sorted.length / 2], now);
   }
 
   /** Whether to ask a node for the time now: with the first few calls, and then seldom. */
