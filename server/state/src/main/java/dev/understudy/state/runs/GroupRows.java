@@ -184,6 +184,10 @@ final class GroupRows implements Rows, RowCache.Group {
 
   private void change(KeyBound row, byte @Nullable [] value, int at, int length) {
     changing().put(group, row, value, at, length, layers.worker.changedItem);
+    ChangedGroups changed = layers.worker.changedGroups;
+    if (changed != null) {
+      changed.addRow(layers.partition, hash, row);
+    }
     if (owner() != 0) {
       cache().onChanged(this, row, value, at, length);
     }

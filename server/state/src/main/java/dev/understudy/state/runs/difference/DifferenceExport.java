@@ -111,6 +111,7 @@ public final class DifferenceExport implements Snapshots.Export {
     private int sentIdBytes;
     private @Nullable GroupWalk walk;
     private boolean isInGroup;
+    private int groupHash;
 
     Part(FrozenPartition frozen, List<Tier> tiers, @Nullable ChangedGroups changed) {
       this.frozen = frozen;
@@ -131,7 +132,8 @@ public final class DifferenceExport implements Snapshots.Export {
         putItem(walk.items());
       } else if (walk.nextGroup()) {
         byte[] key = SharedKeys.inside(frozen.prefix(), walk.group).key();
-        isInGroup = changed == null || changed.mayHave(frozen.state().partition, key);
+        groupHash = changed == null ? 0 : changed.hashOf(key);
+        isInGroup = changed == null || changed.mayHave(frozen.state().partition, groupHash);
         if (isInGroup) {
           DifferenceRecord.GROUP.begin(block).putBytes(key);
         }
@@ -143,7 +145,10 @@ public final class DifferenceExport implements Snapshots.Export {
 
     private void putItem(MergedCursor items) {
       Item item = items.item();
-      if (item.kind == Item.ROW) {
+      // A row that has not been put since the base is at the receiver as it is here.
+      if (item.kind == Item.ROW && changed != null && !changed.mayHaveRow(frozen.state().partition, groupHash, item.low)) {
+        return;
+      } else if (item.kind == Item.ROW) {
         int length = item.end - item.bodyAt;
         putKey(item.low, DifferenceRecord.ROW.begin(block))
             .putVar(length)
