@@ -36,8 +36,8 @@ Each of the state's shards gets a *floor*: the number of its last flush, and its
 6. **It builds one new tier for each of its own shards,** which need not be like the sender's. The copy is that tier on the runs that it has. From there on it is any other copy: one list installs it, and it counts only once the committed log has its last entry.
 7. **The new tier has the hour of the sender's oldest change,** so the deadline does not begin anew.
 
-The first flush above a floor also has whatever was in the memtables before, which may be 256 MB for each worker. A filter with a 256th of that size names the groups that have changed since the base, and the others are left out.
-What remains beyond the changed bytes is the request ids of the changed partitions, and those rows of a changed group that were unflushed when the absence began.
+The first flush above a floor also has whatever was in the memtables before, which may be 256 MB for each worker. A filter with a 256th of that size names the groups and rows that have changed since the base, and the others are left out.
+What remains beyond the changed bytes is the request ids of those partitions, and about 256 bytes that the filter lets through for each changed row. So rows far smaller than that can miss the aim of twice, by at most the memtables' size.
 
 A stream that is not shipped as files goes in the same records, as a difference from nothing, which replaced a format of its own.
 
@@ -46,6 +46,7 @@ Floors and filters are only in memory. A source that has restarted answers that 
 ## What was measured
 
 `checks/bugs/store/short-absence-costs-a-copy-of-everything` has 600 MB on real processes, and changes 5 MB of them with 125 MB of writes. The node took 5 MB, where it took 606.
+A variant has 720 partitions in streams, changes 9 MB and deletes rows in a third of its keys. It took 24 MB with a filter of groups alone, and 19 MB with rows too. The rest was partitions that had never been flushed, and so were sent whole. With a floor for those too 8.2 MB crossed the network. Each is one run, with every key read back from the returned node alone.
 
 `checks/model/run absence` has the rules, and fails without each of eight. With five writes it holds in about 12 million states. It was written before the code, and then had a floor that could rise over a flush; the filter took its place.
 

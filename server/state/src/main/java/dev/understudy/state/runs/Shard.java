@@ -193,6 +193,9 @@ public final class Shard {
     }
     Positions positions = stored.positions().with(later.build());
     made.flushNumber = ++flushes;
+    if (runs().isEmpty()) {
+      floors.forEach(each -> each.onDeletionsDropped(List.of(Tier.of(made))));
+    }
     StoredRuns next = new StoredRuns(positions, isShared, runs().under(Tier.of(made)));
     engine.spaceReclaimer.onWritten(made.bytes());
     become(

@@ -4,9 +4,9 @@ import dev.understudy.state.runs.block.KeyBound;
 import dev.understudy.state.runs.memtable.Memtable;
 
 /**
- * A filter of the groups and rows that a worker has changed since some moment. The first flush above a
- * {@link Floor} has older changes too, and this keeps most of them out of a difference. Any thread
- * may use it: each flag has a byte of its own.
+ * A filter of the groups and rows that a worker has changed since some moment. The first flush
+ * above a {@link Floor} has older changes too, and this keeps most of them out of a difference. Any
+ * thread may use it: each flag has a byte of its own.
  */
 public final class ChangedGroups {
   /** On average, each changed row then lets up to so many bytes of unchanged ones through. */

@@ -167,6 +167,10 @@ public final class DifferenceBlocks implements RunImport.Blocks {
     for (int place = 0; place < floors.size(); place++) {
       int number = floors.partitionAt(place);
       Held here = held.get(number);
+      if (floors.at(place).index() == 0 && (here == null || here.position.index() == 0)) {
+        // It was first used during the absence.
+        continue;
+      }
       if (here == null
           || !leadsTo(floors.at(place), here.position)
           || !leadsTo(here.position, ends.positionOf(number))) {

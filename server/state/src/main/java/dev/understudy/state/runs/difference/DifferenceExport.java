@@ -69,8 +69,8 @@ public final class DifferenceExport implements Snapshots.Export {
       positions.add(partition, each.position());
       List<Tier> tiers = each.stored().runs().tiers;
       Floor floor = floors.get(each.state().shard);
-      Position kept = floor == null ? Position.EMPTY : floor.positions().positionOf(partition);
-      if (floor == null || kept.index() == 0) {
+      Position kept = floor == null ? null : floor.positionOf(partition);
+      if (floor == null || kept == null) {
         add(new Part(each, tiers, null));
         continue;
       }
@@ -146,7 +146,9 @@ public final class DifferenceExport implements Snapshots.Export {
     private void putItem(MergedCursor items) {
       Item item = items.item();
       // A row that has not been put since the base is at the receiver as it is here.
-      if (item.kind == Item.ROW && changed != null && !changed.mayHaveRow(frozen.state().partition, groupHash, item.low)) {
+      if (item.kind == Item.ROW
+          && changed != null
+          && !changed.mayHaveRow(frozen.state().partition, groupHash, item.low)) {
         return;
       } else if (item.kind == Item.ROW) {
         int length = item.end - item.bodyAt;

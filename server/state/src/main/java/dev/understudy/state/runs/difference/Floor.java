@@ -1,9 +1,11 @@
 package dev.understudy.state.runs.difference;
 
+import dev.understudy.state.machine.Position;
 import dev.understudy.state.runs.file.Positions;
 import dev.understudy.state.runs.file.Tier;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a shard had stored at some moment. The tiers above it and the memtables have every later
@@ -13,7 +15,9 @@ public final class Floor {
   final ChangedGroups changed;
 
   private final long flushNumber;
-  private Positions positions;
+  private final Positions positions;
+  private IntPredicate erased = partition -> false;
+  private boolean isLost;
 
   public Floor(long flushNumber, Positions positions, ChangedGroups changed) {
     this.flushNumber = flushNumber;
@@ -21,13 +25,13 @@ public final class Floor {
     this.changed = changed;
   }
 
-  /** Of the partitions whose later changes are all above it. */
-  Positions positions() {
-    return positions;
+  /** How far a partition was stored, or null unless all of its later changes are above it. */
+  @Nullable Position positionOf(int partition) {
+    return isLost || erased.test(partition) ? null : positions.positionOf(partition);
   }
 
   public boolean isLost() {
-    return positions.size() == 0;
+    return isLost;
   }
 
   /** How many of those tiers, from the newest, it takes to have every later change in them. */
@@ -39,14 +43,12 @@ public final class Floor {
     return count;
   }
 
-  /** Those tiers have been merged into the lowest, which keeps no deletions. */
+  /** Those tiers have become the lowest, which keeps no deletions. */
   public void onDeletionsDropped(List<Tier> merged) {
-    if (tiersAbove(merged) > 0) {
-      positions = Positions.NONE;
-    }
+    isLost |= tiersAbove(merged) > 0;
   }
 
   public void onErased(IntPredicate gone) {
-    positions = positions.without(gone);
+    erased = erased.or(gone);
   }
 }

@@ -86,7 +86,7 @@ public final class Positions {
     return new Positions(Arrays.copyOf(merged, to + table.length - from));
   }
 
-  public Positions without(IntPredicate gone) {
+  Positions without(IntPredicate gone) {
     long[] left = new long[table.length];
     int to = 0;
     for (int place = 0; place < size(); place++) {
