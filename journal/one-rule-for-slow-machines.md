@@ -287,6 +287,7 @@ These are emulated. *Flat out* is `SaturationTest`'s node at 235%, whose longest
 | A margin of 10 ms | Timers and messages keep callers waiting for 13 to 17. |
 | Four times the ticks' lateness, as the wait for the loop | Timers run first, so ticks are hardly late on a full loop. The calls' own waits show it. |
 | A pace of one handover at a time | The flat-out node's longest wait was 184 to 379 ms, but its writes still waited over 100 ms after 5 s. |
+| Going on shedding down to two thirds of the load | A real loop is that busy whatever it leads. On 18 machines one node kept shedding at waits of 1 to 8 ms, while its peers filled it again. The limit is now 80%; that was not run there again. |
 | Letting a stuck node try any peer with a short queue | In a closed loop it gave 10 of 16 streams to peers that were 93% busy. |
 
 **The 208 ms are not won back.** A call that meets a handover passes the slow loop about nine times and not four. It is abandoned at the release, waits there for the new configuration, and at the successor first for the opening entry and then for its own, each of which the old primary must acknowledge. Running writes behind the opening would save two of those passes.

@@ -21,7 +21,7 @@ record MoveRule(Giver giver, Load to, double recentLoad) {
   private static final double IDLE_SPREAD_MILLIS = 0.25;
 
   /** Enough for a node that is still nearly full to go on shedding, and slowly. */
-  private static final double MOST_FEARED_MILLIS = 35;
+  private static final double FEARED_MILLIS = 35;
 
   /** Chance leaves a node no less of an equal one's work than this. */
   private static final double LEAST_WORK_BY_CHANCE = 0.6;
@@ -65,8 +65,8 @@ record MoveRule(Giver giver, Load to, double recentLoad) {
   /** What each call of that work gains. It is negative for a move that is not worth its pause. */
   double gainMillis(long workMicros) {
     double here = millis(giver.standingMicros);
-    if (giver.isShedding) {
-      here += Math.min(MOST_FEARED_MILLIS, spreadMillis(load(giver.load)));
+    if (giver.isShedding && load(giver.load) > MOST_TRUSTED_LOAD) {
+      here += FEARED_MILLIS;
     }
     // A hot partition takes its queue along, so it moves only away from other work.
     double there = millis(to.queueMicros()) + share(workMicros) * here;
