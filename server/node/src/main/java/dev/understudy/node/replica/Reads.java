@@ -196,6 +196,7 @@ final class Reads {
         caller.redirect(request.tag(), led.number, status);
       } else {
         led.node.counters.reads++;
+        led.node.countIfRefused(status);
         caller.answer(request.tag(), status, result);
       }
     }

@@ -303,6 +303,13 @@ public final class Replicas {
     return admission.held.count();
   }
 
+  /** For a call that was taken. Its worker may have found it late, or without room. */
+  void countIfRefused(CallMessage.Status outcome) {
+    if (outcome == CallMessage.Status.OVERLOADED) {
+      countRefusal();
+    }
+  }
+
   /** Counts a request that was refused before it reached a replica. */
   public void countRefusal() {
     counters.onRefused();

@@ -729,6 +729,7 @@ public final class Writes {
         led.node.largeResults.sizes.onResult(method, body.length);
       }
       led.node.counters.writes++;
+      led.node.countIfRefused(outcome);
       led.node.counters.writesUnderThreeCopies += led.primary.memberCount < 3 ? 1 : 0;
       caller.answer(tag, outcome, body);
       if (retries != null) {

@@ -1,5 +1,6 @@
 package dev.understudy.state.calls;
 
+import org.agrona.collections.IntHashSet;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Slots;
 import dev.understudy.protocol.Entry;
@@ -79,6 +80,12 @@ public final class CallHost {
 
   /** For the worker only. */
   final Chains chains = new Chains();
+
+  /**
+   * For the worker only: the methods whose last cold call descended. Such a call reads a summary
+   * and then a page, which one fetch can bring together.
+   */
+  final IntHashSet descendingMethods = new IntHashSet();
 
   /** A large heap state takes several times its room while it is saved and loaded again. */
   final Turns largeSaves = new Turns(2);

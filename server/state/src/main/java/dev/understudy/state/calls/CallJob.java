@@ -219,6 +219,9 @@ abstract class CallJob extends StoreJob {
       return;
     }
     calls.shared.parkedBytes.addAndGet(CallHost.FETCH_BYTES);
+    if (misses == 0 && calls.shared.descendingMethods.contains(method())) {
+      missed.expectDescent();
+    }
     by.close(line());
     isSentBack = true;
     miss = missed;
@@ -260,12 +263,23 @@ abstract class CallJob extends StoreJob {
       onMiss(missed);
       return;
     }
+    if (misses > 0 && request.handler() == null) {
+      noteDescent();
+    }
     onOutcome(
         failure == null
             ? ended.effect()
             : by.drop(calls.backing.machine(), ended, request, failure));
     if (failure != null && !Runner.isSentBack(failure)) {
       warning = by.warningOf(request, failure);
+    }
+  }
+
+  private void noteDescent() {
+    if (calls.backing.hasDescended()) {
+      calls.shared.descendingMethods.add(method());
+    } else {
+      calls.shared.descendingMethods.remove(method());
     }
   }
 

@@ -94,6 +94,11 @@ public final class StoreCalls {
 
     default void afterCall() {}
 
+    /** Whether the last call has descended through rows that were not at hand. */
+    default boolean hasDescended() {
+      return false;
+    }
+
     /** No call is expected for a while. */
     default void afterLastCall() {}
 

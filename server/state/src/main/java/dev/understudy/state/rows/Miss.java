@@ -14,6 +14,9 @@ public abstract class Miss extends Error {
   /** Has the read also bring that row of its partition. It is for the worker. */
   public void expect(byte[] group, byte[] key) {}
 
+  /** Has the read also bring the highest rows of the group in which a get has missed. */
+  public void expectDescent() {}
+
   /** The memory that it keeps for its call's next run, with that of the call's earlier misses. */
   public int heldBytes() {
     return 0;

@@ -1,5 +1,7 @@
 package dev.understudy.state.runs;
 
+import dev.understudy.api.Rows;
+import dev.understudy.state.runs.block.KeyBound;
 import dev.understudy.env.Environment;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.rows.Miss;
@@ -28,6 +30,10 @@ final class ColdRead extends Miss {
 
   private final Layers layers;
   private final List<Plan> plans = new ArrayList<>(1);
+
+  /** The group in which a get has missed, if one has. */
+  @Nullable GroupRows ofGet;
+
   private int partsLeft;
   private boolean hasFailed;
 
@@ -50,6 +56,14 @@ final class ColdRead extends Miss {
     GroupRows group = new GroupRows(layers, name);
     if (!group.isAtHand(key)) {
       plans.add(StoredGroup.row(group, key));
+    }
+  }
+
+  @Override
+  public void expectDescent() {
+    if (ofGet != null) {
+      int rows = Math.max(1, layers.worker.likelyRows(true));
+      plans.add(StoredGroup.rows(ofGet, KeyBound.after(Rows.key(-1)), null, true, rows));
     }
   }
 

@@ -139,7 +139,9 @@ final class GroupRows implements Rows, RowCache.Group {
       }
       return value;
     } catch (CachedReader.Uncached uncached) {
-      throw layers.missFor(StoredGroup.row(this, row.key()));
+      ColdRead miss = layers.missFor(StoredGroup.row(this, row.key()));
+      miss.ofGet = this;
+      throw miss;
     } catch (DiskStore.Failure failure) {
       layers.failure = failure;
       throw failure;
@@ -280,6 +282,7 @@ final class GroupRows implements Rows, RowCache.Group {
       KeyBound start, KeyBound limit, boolean descending, Visitor visitor, int earlierRows) {
     RunWorker worker = layers.worker;
     CachedReader reader = layers.readerForCall();
+    layers.hasDescended |= descending;
     KeyBound lastRow = new KeyBound().set(start);
     int rows = earlierRows;
     MergedCursor items = null;

@@ -75,6 +75,8 @@ public final class Layers implements StoreCalls.Backing, Groups {
   /** Whether a read may end the running call with a {@link ColdRead}. */
   private boolean mayMiss;
 
+  boolean hasDescended;
+
   /** What has been fetched for that call's earlier runs, if anything. */
   private @Nullable FetchedBlocks fetched;
 
@@ -208,6 +210,7 @@ public final class Layers implements StoreCalls.Backing, Groups {
   @Override
   public void beforeCall(boolean mayMissNow, @Nullable Miss lastMiss) {
     mayMiss = mayMissNow;
+    hasDescended = false;
     if (lastMiss instanceof ColdRead read) {
       fetched = read.blocks;
     }
@@ -220,6 +223,11 @@ public final class Layers implements StoreCalls.Backing, Groups {
       new ColdRead(this, null, StoredGroup.rows(group, KeyRange.START, null, false, 1))
           .fetch(() -> {});
     }
+  }
+
+  @Override
+  public boolean hasDescended() {
+    return hasDescended;
   }
 
   CachedReader readerForCall() {
