@@ -32,6 +32,7 @@ Two guesses are left: one [for a page](#measured), and this. The framework's lin
 - **That rule 6 could be left out,** since the cache would keep a block for the few milliseconds until its call ran. Exploration found two seeds within a quarter of an hour: a busy key's calls lost their blocks between fetches, ran out of misses, and read on the worker. The longest wait was 17 s, and 0.2 to 0.4 s with the rule.
 - **That the cached set was cached.** A cold page put 17 KB into a ring of 52 MB, so at 10,000 a second it turned three times a second. Now a leaf from beyond memory is cached only when it is fetched a second time. A second, small ring for such leaves was built first, and dropped for rule 6.
 - **That the page cache was free.** Filling and reclaiming pages was about half of a read's time in the kernel. Once, a node with 100 MB of it stood still for 25 s after its merges and cold reads; I take it that its own code had been evicted. A direct read of 4 KB takes 13 us here, and one of 12 KB 18.
+- **That slow reads meant a slow disk.** Only reads of over 40 us were averaged, so a few that had lost their core made every miss a fetch. On 18 real, starved machines, calls after a failover then spent 650 to 950 ms in four to six fetches, while the disks were idle. Now nothing is handed over while the mean of all reads is under 40 us. That fleet was not run again. A resumed call still joins the back of the worker's queue, since a write must keep the order of the indexes.
 
 So the tiers that lie beyond four times the page cache are read directly, and a scan brings 12 KB around its block in one read. Directories, newer tiers and merges still use the page cache. One with 25 million keys takes about 6 GB of it, since each block of 2 KB lies among rows.
 

@@ -12,6 +12,7 @@ final class ReadTimes {
   private static final long SLOW_NANOS = 2_000_000;
 
   private static final int AVERAGED_READS = 16;
+  private static final int READS_IN_THE_MEAN = 256;
   private static final long MEMORY_NANOS = 1_000_000_000;
 
   /** Longer reads are slow on any device. */
@@ -29,12 +30,17 @@ final class ReadTimes {
   private final ThreadLocal<long[]> evenAtNanos =
       ThreadLocal.withInitial(() -> new long[] {Long.MIN_VALUE});
 
-  // Threads race for these two, which only blurs a judgement.
+  // Threads race for these, which only blurs a judgement. Only the mean counts cached reads.
+  private volatile long meanNanos;
   private volatile long usualNanos;
   private volatile long judgedAtNanos;
 
   void onRead(long startNanos, long endNanos, int bytes) {
     long nanos = endNanos - startNanos;
+    if (bytes <= JUDGED_BYTES) {
+      long mean = meanNanos;
+      meanNanos = mean + (Math.min(nanos, 4 * SLOW_NANOS) - mean) / READS_IN_THE_MEAN;
+    }
     if (nanos < DEVICE_NANOS) {
       return;
     }
@@ -49,8 +55,10 @@ final class ReadTimes {
     }
   }
 
+  /** While nearly all reads find their page cached, handing each over would cost more than all. */
   boolean areSlow(long nowNanos) {
-    return evenAtNanos.get()[0] > nowNanos + FREE_DEBT_NANOS || isDeviceSlow(nowNanos);
+    return meanNanos >= DEVICE_NANOS
+        && (evenAtNanos.get()[0] > nowNanos + FREE_DEBT_NANOS || isDeviceSlow(nowNanos));
   }
 
   private boolean isDeviceSlow(long nowNanos) {

@@ -43,6 +43,16 @@ class ReadTimesTest {
   }
 
   @Test
+  void cachedPagesAreReadOnTheSpotThoughAFewReadsLoseTheirCore() {
+    for (int read = 1; read <= 100_000; read++) {
+      long nanos = read % 300 == 0 ? 4 * MILLI : 4000;
+      times.onRead(now, now + nanos, 4096);
+      now += nanos + 20_000;
+      assertFalse(times.areSlow(now), "after read " + read);
+    }
+  }
+
+  @Test
   void aSlowDeviceIsLeftToOthersUntilItHasBeenQuiet() {
     assertTrue(waitedMillis(10 * MILLI, 20 * MILLI) <= 50);
     assertFalse(times.areSlow(now + 1000 * MILLI));

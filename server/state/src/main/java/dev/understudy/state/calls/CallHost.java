@@ -1,6 +1,5 @@
 package dev.understudy.state.calls;
 
-import org.agrona.collections.IntHashSet;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Slots;
 import dev.understudy.protocol.Entry;
@@ -14,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import org.agrona.collections.IntHashSet;
 
 /** What the calls of all of a loop's partitions share. Any thread may use its counts. */
 public final class CallHost {

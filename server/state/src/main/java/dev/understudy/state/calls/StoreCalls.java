@@ -94,7 +94,7 @@ public final class StoreCalls {
 
     default void afterCall() {}
 
-    /** Whether the last call has descended through rows that were not at hand. */
+    /** Whether the last call has descended in some group. */
     default boolean hasDescended() {
       return false;
     }

@@ -1,7 +1,5 @@
 package dev.understudy.state.runs;
 
-import dev.understudy.api.Rows;
-import dev.understudy.state.runs.block.KeyBound;
 import dev.understudy.env.Environment;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.rows.Miss;
@@ -30,10 +28,6 @@ final class ColdRead extends Miss {
 
   private final Layers layers;
   private final List<Plan> plans = new ArrayList<>(1);
-
-  /** The group in which a get has missed, if one has. */
-  @Nullable GroupRows ofGet;
-
   private int partsLeft;
   private boolean hasFailed;
 
@@ -43,6 +37,11 @@ final class ColdRead extends Miss {
   /** Says, on the loop, what to read of the newest runs. */
   interface Plan {
     Read in(StoredRuns stored);
+
+    /** For a get, what reads the highest rows of its group. */
+    default @Nullable Plan descent() {
+      return null;
+    }
   }
 
   ColdRead(Layers layers, @Nullable FetchedBlocks blocks, Plan plan) {
@@ -61,9 +60,9 @@ final class ColdRead extends Miss {
 
   @Override
   public void expectDescent() {
-    if (ofGet != null) {
-      int rows = Math.max(1, layers.worker.likelyRows(true));
-      plans.add(StoredGroup.rows(ofGet, KeyBound.after(Rows.key(-1)), null, true, rows));
+    Plan descent = plans.get(0).descent();
+    if (descent != null) {
+      plans.add(descent);
     }
   }
 

@@ -139,9 +139,7 @@ final class GroupRows implements Rows, RowCache.Group {
       }
       return value;
     } catch (CachedReader.Uncached uncached) {
-      ColdRead miss = layers.missFor(StoredGroup.row(this, row.key()));
-      miss.ofGet = this;
-      throw miss;
+      throw layers.missFor(StoredGroup.row(this, row.key()));
     } catch (DiskStore.Failure failure) {
       layers.failure = failure;
       throw failure;
@@ -282,7 +280,6 @@ final class GroupRows implements Rows, RowCache.Group {
       KeyBound start, KeyBound limit, boolean descending, Visitor visitor, int earlierRows) {
     RunWorker worker = layers.worker;
     CachedReader reader = layers.readerForCall();
-    layers.hasDescended |= descending;
     KeyBound lastRow = new KeyBound().set(start);
     int rows = earlierRows;
     MergedCursor items = null;

@@ -75,8 +75,6 @@ public final class Layers implements StoreCalls.Backing, Groups {
   /** Whether a read may end the running call with a {@link ColdRead}. */
   private boolean mayMiss;
 
-  boolean hasDescended;
-
   /** What has been fetched for that call's earlier runs, if anything. */
   private @Nullable FetchedBlocks fetched;
 
@@ -210,7 +208,7 @@ public final class Layers implements StoreCalls.Backing, Groups {
   @Override
   public void beforeCall(boolean mayMissNow, @Nullable Miss lastMiss) {
     mayMiss = mayMissNow;
-    hasDescended = false;
+    worker.hasDescended = false;
     if (lastMiss instanceof ColdRead read) {
       fetched = read.blocks;
     }
@@ -227,7 +225,7 @@ public final class Layers implements StoreCalls.Backing, Groups {
 
   @Override
   public boolean hasDescended() {
-    return hasDescended;
+    return worker.hasDescended;
   }
 
   CachedReader readerForCall() {

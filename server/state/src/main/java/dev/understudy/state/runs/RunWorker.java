@@ -70,6 +70,9 @@ public final class RunWorker implements WorkQueue.Batches {
 
   Item changedItem = new Item();
 
+  /** Whether the latest call has. */
+  boolean hasDescended;
+
   private int ascendedRows;
   private int descendedRows;
   private long activeBytes;
@@ -140,6 +143,7 @@ public final class RunWorker implements WorkQueue.Batches {
   void onScanned(boolean descending, int rows) {
     if (descending) {
       descendedRows = rows;
+      hasDescended = true;
     } else {
       ascendedRows = rows;
     }

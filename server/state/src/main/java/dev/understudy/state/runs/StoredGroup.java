@@ -1,9 +1,11 @@
 package dev.understudy.state.runs;
 
+import dev.understudy.api.Rows;
 import dev.understudy.state.runs.block.Item;
 import dev.understudy.state.runs.block.KeyBound;
 import dev.understudy.state.runs.block.LayerCursor;
 import dev.understudy.state.runs.file.Run;
+import dev.understudy.state.runs.file.StoredRuns;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,8 +15,20 @@ final class StoredGroup {
 
   /** Reads the blocks that a get would. */
   static ColdRead.Plan row(GroupRows group, byte[] key) {
-    KeyBound row = KeyBound.before(key.clone());
-    return planOf(group, roots -> roots.find(row, new Item()));
+    return new OfRow(group, KeyBound.before(key.clone()));
+  }
+
+  private record OfRow(GroupRows group, KeyBound row) implements ColdRead.Plan {
+    @Override
+    public ColdRead.Read in(StoredRuns stored) {
+      return planOf(group, roots -> roots.find(row, new Item())).in(stored);
+    }
+
+    @Override
+    public ColdRead.Plan descent() {
+      int likely = Math.max(1, group.layers.worker.likelyRows(true));
+      return rows(group, KeyBound.after(Rows.key(-1)), null, true, likely);
+    }
   }
 
   /** Reads those that a scan would for so many rows. */
