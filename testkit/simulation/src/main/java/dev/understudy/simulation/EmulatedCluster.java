@@ -231,7 +231,7 @@ public final class EmulatedCluster implements Targets.View {
     if (!scenario.settings().flag("companions", true)) {
       machine.setCompanion(false);
     }
-    machine.setSlowCall(scenario.settings().number("slow_call", 0));
+    machine.setSlowCall(scenario.settings().number("set_aside_call", 0));
     long coldNanos = scenario.settings().number("cold_reads", 0);
     if (coldNanos > 0) {
       machine.setColdReads(coldNanos);

@@ -78,6 +78,6 @@ class UnusualNodesTest {
     assertHolds(
         with("fault = [{ at = '3s', do = 'restart', target = 'primary:u0' }]")
             .with("settings.rare_branches", 1.0)
-            .with("settings.slow_call", "1s"));
+            .with("settings.set_aside_call", "1s"));
   }
 }

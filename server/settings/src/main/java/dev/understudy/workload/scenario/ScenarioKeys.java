@@ -193,7 +193,7 @@ final class ScenarioKeys {
           Map.entry("misbehaving", FLAG),
           Map.entry("companions", FLAG),
           Map.entry("store_cache", size(1, 1L << 30)),
-          Map.entry("slow_call", TIME),
+          Map.entry("set_aside_call", TIME),
           Map.entry("cold_reads", TIME),
           Map.entry("inbox_messages", FLAG),
           Map.entry("inbox_timers", FLAG),

@@ -276,7 +276,7 @@ final class ScenarioDraw {
     }
     if (seed % 100 >= 84) {
       set("settings.rare_branches", 1.0);
-      set("settings.slow_call", lacks.pick("100ms", "1s"));
+      set("settings.set_aside_call", lacks.pick("100ms", "1s"));
     }
     // Less data would fit into the smallest cache.
     if (scenario.workload().maxBodyBytes() > 100 && lacks.oneIn(2)) {
