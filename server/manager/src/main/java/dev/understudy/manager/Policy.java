@@ -8,8 +8,9 @@ package dev.understudy.manager;
  * @param copiesPerRack full copies that may leave, and enter, one rack at a time
  * @param rebalance whether primaries and replicas are evened out unasked
  * @param streamsPerLoop how many streams each loop should lead, or 0 to leave streams and lone
- *     partitions as they are. Otherwise streams divide and merge by themselves, and a released
- *     cluster gathers its partitions. See the journal's regrouping.md.
+ *     partitions as they are. With 16, streams divide and merge by themselves, and a released
+ *     cluster gathers its partitions. It is off until streams are the default; turn it on to grow a
+ *     cluster that has them. See the journal's regrouping.md.
  */
 public record Policy(
     long copyDelayNanos,
@@ -17,7 +18,7 @@ public record Policy(
     int copiesPerRack,
     boolean rebalance,
     int streamsPerLoop) {
-  public static final Policy DEFAULTS = new Policy(60_000_000_000L, 4, 200, true, 16);
+  public static final Policy DEFAULTS = new Policy(60_000_000_000L, 4, 200, true, 0);
 
   public Policy {
     if (copyDelayNanos < 0 || copiesPerNode < 1 || copiesPerRack < 1) {

@@ -85,8 +85,7 @@ public final class Tuning {
         usual.copiesPerNode(),
         usual.copiesPerRack(),
         usual.rebalance(),
-        // Whoever chooses a number of streams, or none, keeps it.
-        settings.count("regroup", settings.count("streams", -1) < 0 ? usual.streamsPerLoop() : 0));
+        settings.count("regroup", usual.streamsPerLoop()));
   }
 
   public static ClusterPlan plan(
