@@ -30,8 +30,12 @@ public record ClusterPlan(
   public static final int MAX_PARTITIONS = Partitioning.MAX_PARTITIONS;
   public static final int MAX_REPLICAS = 5;
 
-  /** Whether a new cluster gets streams unasked. See the journal's streams.md. */
-  public static final boolean STREAMS_BY_DEFAULT = true;
+  /**
+   * Whether a new cluster gets streams unasked, so that a node's work does not follow its
+   * partitions. It is off until the searches and the audit with streams are clean. See the
+   * journal's streams.md.
+   */
+  public static final boolean STREAMS_BY_DEFAULT = false;
 
   /** Enough to balance a loop's load in slices of 6%, and to spread its roles when it fails. */
   private static final int STREAMS_PER_LOOP = 16;
