@@ -29,7 +29,7 @@ Two guesses are left: one [for a page](#measured), and this. The framework's lin
 
 ## Wrong guesses
 
-- **That rule 6 could be left out,** since the cache would keep a block for the few milliseconds until its call ran. Exploration found two seeds within a quarter of an hour: a busy key's calls lost their blocks between fetches, ran out of misses, and read on the worker. The longest wait was 17 s, and 0.2 to 0.4 s with the rule.
+- **That rule 6 could be left out,** since the cache would keep a block for the few milliseconds until its call ran. Exploration found two seeds within a quarter of an hour: a busy key's calls lost their blocks between fetches, ran out of misses, and read on the worker. The longest wait was 17 s, and 0.2 to 0.4 s with the rule. A third seed had one key with 250 calls a second, each of which fetched the same blocks again. Now the calls of a line share them, and its wait fell from 15 s to 0.7.
 - **That the cached set was cached.** A cold page put 17 KB into a ring of 52 MB, so at 10,000 a second it turned three times a second. Now a leaf from beyond memory is cached only when it is fetched a second time. A second, small ring for such leaves was built first, and dropped for rule 6.
 - **That the page cache was free.** Filling and reclaiming pages was about half of a read's time in the kernel. Once, a node with 100 MB of it stood still for 25 s after its merges and cold reads; I take it that its own code had been evicted. A direct read of 4 KB takes 13 us here, and one of 12 KB 18.
 - **That slow reads meant a slow disk.** Only reads of over 40 us were averaged, so a few that had lost their core made every miss a fetch. On 18 real, starved machines, calls after a failover then spent 650 to 950 ms in four to six fetches, while the disks were idle. Now nothing is handed over while the mean of all reads is under 40 us. That fleet was not run again. A resumed call still joins the back of the worker's queue, since a write must keep the order of the indexes.
@@ -75,6 +75,17 @@ Of the other changes only direct reads were timed apart, on that machine too: 18
 - **The processor, not the disk.** In a profile the read threads had 46% of the node, mostly in the kernel: sleeping, waking, and the virtual disk's doorbell. The loop had 23% and the worker 21%, and the rest is flat. Java 17 has no way to submit reads in batches, as io_uring would, without native code.
 - **A flood's first runs.** Nothing tells a cold call from a cached one until it has run, so a burst of 4,096 stands in the worker's queue before any is refused. I take that for the flood's p99, since its median stays low, but did not trace it. A phase of 5 s begins with such a burst.
 - **Cassandra was not run.** Its rig starts three servers with 4 GiB of heap each and has no memory limit. Ten times that memory would need over 120 GB of disk.
+
+## Compression at the peak
+
+`checks/bench/compression/at-peak` samples three nodes that take appends of 250 bytes as fast as they can, so the share does not depend on what else the machine does. One run of 130 s each, at about 35,000 appends a second and up to 1.5 GB a node:
+
+| Bodies | Of the nodes' processor time in zstd | Aim |
+|---|---|---|
+| Random letters | 0.5% | Under 5% |
+| Made-up chat | **9.4%** | Missed |
+
+That is both directions: a merge unpacks each cold block and packs it again. A larger store merges each row more often, so expect more there. Copying untouched blocks through a merge would be the next step.
 
 ## Full disks
 

@@ -116,7 +116,7 @@ Rates are of stored bytes, for the last two of four copies. The processor time i
 
 - The seconds include the compiler's, which were a third of all in a profile, and most of the difference between the levels on random bytes.
 - Chat takes 0.51 of what it did, so its copy moves 2.7 times the rows in a second. Each end's core moves 440 to 700 MB/s of files, if they share the work evenly. The 85 to 150 MB/s of earlier notes were whole nodes, and these rows are no match for them.
-- **The cost of compression at the peak is not known.** The load's bodies are random letters, and the runs above differ by more than 5% among themselves. Chat cost 4 s more than random bytes for 800 MB, which is 1.3 µs for a write of 250 bytes, or about a tenth of a node's time for one.
+- **The cost of compression at the peak** was [measured later](cold-keys.md#compression-at-the-peak). Here the load's bodies are random letters, and the runs above differ by more than 5% among themselves. Chat cost 4 s more than random bytes for 800 MB, which is 1.3 µs for a write of 250 bytes, or about a tenth of a node's time for one.
   That is beside the loop and the worker, and stops while merges are behind.
 - A block must shrink by a quarter, and each failure in a row doubles how many blocks are passed, up to 64.
 - I first compressed every lowest tier. A test that filled its disk with zeros then never ended, and a store that fits in its cache gains nothing. So only a larger one compresses.

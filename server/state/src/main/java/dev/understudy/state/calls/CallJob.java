@@ -95,7 +95,8 @@ abstract class CallJob extends StoreJob {
     return fetched == null ? 0 : fetched.heldBytes();
   }
 
-  final boolean tryResume(ParkedCalls.Queue from) {
+  final boolean tryResume(ParkedCalls.Queue from, @Nullable Miss ofItsLine) {
+    fetched = fetched == null ? ofItsLine : fetched;
     resumedFrom = from;
     return tryQueueAgain();
   }

@@ -17,6 +17,9 @@ final class ParkedCalls {
   /** What holding a call costs beyond its command. */
   private static final long CALL_BYTES = 256;
 
+  /** Beyond this a line's next miss begins anew, since merges keep replacing its blocks. */
+  private static final int MOST_SHARED_BYTES = 256 << 10;
+
   private final StoreCalls calls;
   private final CallHost shared;
   private final Map<Line, Queue> queues = new LinkedHashMap<>();
@@ -34,6 +37,9 @@ final class ParkedCalls {
 
     /** It doubles until a call misses, so no more are sent back than have run. */
     private int resumedTogether;
+
+    /** The line's latest miss, whose blocks its later calls will most likely need too. */
+    private @Nullable Miss fetched;
 
     private Queue(Line line) {
       this.line = line;
@@ -115,6 +121,7 @@ final class ParkedCalls {
   private void onFetched(CallJob job, Miss miss, Queue queue) {
     shared.parkedBytes.addAndGet(-CallHost.FETCH_BYTES);
     job.onFetched(miss);
+    queue.fetched = miss.heldBytes() < MOST_SHARED_BYTES ? miss : null;
     queue.onAwaited();
   }
 
@@ -126,7 +133,7 @@ final class ParkedCalls {
 
   private boolean resume(CallJob job, Queue from) {
     shared.parkedBytes.addAndGet(-job.parkedBytes);
-    boolean isResumed = job.tryResume(from);
+    boolean isResumed = job.tryResume(from, from.fetched);
     if (isResumed) {
       shared.fetched.onResumed();
     }
