@@ -213,6 +213,7 @@ class DiagnosisTest {
   }
 
   @Test
+  @SuppressWarnings("JdkObsolete") // The collector's thread adds to the buffer.
   void sampledCallsOfTheClientAndTheGatewayReachACollector() throws Exception {
     StringBuffer received = new StringBuffer();
     HttpServer collector =
