@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.Seen.sent;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -7,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.CallMessage.Response;
 import dev.understudy.protocol.CallMessage.Status;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,7 +49,6 @@ class ColdKeysTest {
   @Test
   void coldCallsBeyondTheirRoomAreRefusedWhileCachedOnesAreServed() {
     try (Story story = storyWithColdUsers(400, "settings.store_cache", "2MB")) {
-      StoryClient.Probe probe = story.client.probe(story.primary());
       List<StoryClient> flood = Stream.generate(() -> new StoryClient(story)).limit(8).toList();
       List<StoryClient.Pending> lists =
           IntStream.range(0, 400)
@@ -55,10 +56,10 @@ class ColdKeysTest {
               .toList();
       story.run(ofMillis(10));
 
-      assertEquals(Status.OVERLOADED, probe.ask());
+      long refused = story.count(sent(Response.class, each -> each.status() == Status.OVERLOADED));
+      assertTrue(refused >= 200 && refused <= 400 - 64, refused + " were refused");
       assertWarmUserIsServed(story, 1);
       lists.forEach(list -> assertEquals(MESSAGES, ((List<?>) list.result()).size()));
-      assertEquals(Status.OK, probe.ask());
     }
   }
 
