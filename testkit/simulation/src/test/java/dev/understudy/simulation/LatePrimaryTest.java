@@ -85,6 +85,19 @@ class LatePrimaryTest {
     }
   }
 
+  /** They have no acks to go by, and lead too little to depose it for a pause. */
+  @Test
+  void backupsThatLeadNothingFindSlowLinksToo() {
+    try (Story single =
+        new Story(1, "settings.store", "disk", "fleet.partitions", 12, "settings.streams", 1)) {
+      TimedWrites timed = new TimedWrites(single);
+      timed.longestFor(ofSeconds(6));
+      single.node(single.primary()).degradeNetwork(0, ofMillis(130));
+      timed.longestFor(ofSeconds(3));
+      assertTrue(timed.longestFor(ofSeconds(5)) < 30);
+    }
+  }
+
   @Test
   void aShortPauseMovesNothing() {
     long version = story.config().version();

@@ -21,12 +21,15 @@ public final class LatePeers {
   /** What is known of one peer. */
   static final class Peer {
     private double usualLagNanos;
+    private double leastLagNanos;
+    private boolean isSluggish;
     private boolean isLate;
     private List<Integer> told = List.of();
     private List<Integer> heard = List.of();
 
     void onOpen(Timing timing) {
       usualLagNanos = (double) timing.hiccupNanos();
+      leastLagNanos = leastLagNanos == 0 ? usualLagNanos : leastLagNanos;
       told = List.of();
       heard = List.of();
     }
@@ -50,12 +53,22 @@ public final class LatePeers {
 
   /** Whether it is late for more than its present silence, which may be a single pause. */
   public boolean isLasting(Link link) {
-    return link.isLate() && (link.isLossy() || link.lateness.isHabit(links.clock.turnNanos()));
+    return link.isLate() && (link.isLossy() || isHabit(link));
+  }
+
+  private boolean isHabit(Link link) {
+    return link.timeliness.isSluggish || link.lateness.isHabit(links.clock.turnNanos());
   }
 
   void onTick() {
     List<Integer> found = new ArrayList<>(0);
+    double bestLagNanos = Double.MAX_VALUE;
     for (Link link : links.all()) {
+      bestLagNanos =
+          Math.min(bestLagNanos, link.isExpected() ? link.timeliness.usualLagNanos : bestLagNanos);
+    }
+    for (Link link : links.all()) {
+      judgeUsualLag(link, bestLagNanos);
       link.loss.onTick(link.dialler.channel(), links.clock.turnNanos());
       link.lateness.excuse(link.load(), links.timing.tickNanos());
       link.timeliness.isLate = link.isExpected() && isLate(link);
@@ -78,10 +91,31 @@ public final class LatePeers {
     }
   }
 
+  /**
+   * A node that leads no stream with a peer has no acks to judge it by, and a lag that lasts soon
+   * becomes the usual one. So that is held against the link's own best and the best other link.
+   */
+  private void judgeUsualLag(Link link, double bestLagNanos) {
+    Peer peer = link.timeliness;
+    peer.leastLagNanos = Math.min(peer.leastLagNanos, peer.usualLagNanos);
+    double allowedNanos =
+        Math.max(peer.leastLagNanos, bestLagNanos) + (double) link.lateness.excusedNanos();
+    peer.isSluggish =
+        peer.usualLagNanos
+            > TAIL_FACTOR * allowedNanos
+                + (peer.isSluggish ? 0 : (double) links.timing.heartbeatNanos());
+  }
+
+  /** Whether some peer that is on time itself finds that one late. */
+  public boolean isConfirmed(Link late) {
+    return links.all().stream()
+        .anyMatch(each -> !each.isLate() && !each.isLossy() && each.findsLate(late.peer()));
+  }
+
   /** A lossy link stalls only now and then, so one stall on any of a peer's links is enough. */
   private boolean isLate(Link link) {
     return isOverdue(link)
-        || link.lateness.isHabit(links.clock.turnNanos())
+        || isHabit(link)
         || (link.isLossy()
             && (link.isLate()
                 || links.all().stream().anyMatch(each -> each.findsLate(link.peer()))));

@@ -72,7 +72,7 @@ final class LatePrimaries {
         && node.links.to(primary).isLate();
   }
 
-  /** A holder with the state that agrees, and with which the stream could go on; or nobody. */
+  /** A holder with the state with which the stream could go on; or nobody. */
   private int seconder(Replica replica) {
     Config config = replica.config();
     int primary = config.primary().node();
@@ -85,15 +85,22 @@ final class LatePrimaries {
         if (link.isWell()
             && !link.isLate()
             && !link.isLossy()
-            && link.findsLate(primary)
             && !link.findsLate(node.self.node())
-            && (node.links.latePeers.isLasting(late)
-                || (config.isComplete(holder) && isWorthItForAPause(late, link)))) {
+            && hasCause(late, link, config.isComplete(holder))) {
           return holder;
         }
       }
     }
     return NodeIds.NONE;
+  }
+
+  /**
+   * The second holder may lead nothing by which to judge a slow disk, so any peer can confirm it.
+   */
+  private boolean hasCause(Link late, Link second, boolean isMember) {
+    return node.links.latePeers.isLasting(late)
+        ? node.links.latePeers.isConfirmed(late)
+        : isMember && second.findsLate(late.peer()) && isWorthItForAPause(late, second);
   }
 
   /**
