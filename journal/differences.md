@@ -48,7 +48,7 @@ Floors and filters are only in memory. A source that has restarted answers that 
 `checks/bugs/store/short-absence-costs-a-copy-of-everything` has 600 MB on real processes, and changes 5 MB of them with 125 MB of writes. The node took 5 MB, where it took 606.
 A variant has 720 partitions in streams, changes 9 MB and deletes rows in a third of its keys. It took 24 MB with a filter of groups alone, and 19 MB with rows too. The rest was partitions that had never been flushed, and so were sent whole. With a floor for those too 8.2 MB crossed the network. Each is one run, with every key read back from the returned node alone.
 
-`checks/model/run absence` has the rules, and fails without each of eight. With five writes it holds in about 12 million states. It was written before the code, and then had a floor that could rise over a flush; the filter took its place.
+`checks/model/run absence` has the rules, and fails without each of eight. With five writes it holds in about 16 million states. It was written before the code, and then had a floor that could rise over a flush; the filter took its place.
 
 `DifferenceHistoryTest` drives two stores with unlike shards through merges, power losses and full disks, and `AbsenceTest` has whole clusters. In 300 seeds that all had such absences, 903 differences were installed, and every replica had the right rows at the end. One explored seed in six gets absences beyond a tiny log, half of them with a power loss, a full disk or a bad block at the return.
 The emulator charges a difference for all of a partition's ballast, as if that had changed.
@@ -68,7 +68,7 @@ The limits on copies are the product's. It assumes 625 MB/s of copies for a node
 | Log kept for the zone's hour, and allowed | 42 of 1,125 GB | 42 of 375 GB |
 | A returning node's link needs | 1.1 min | 1.1 min |
 
-So the hour stays within the log, and neither fault adds to the merges. The two times are those of the links alone: applying 100 million writes is not modelled, and the real managers may choose fewer receivers.
+So the hour stays within the log, and neither fault adds much to the merges. The two times are those of the links alone: applying 100 million writes is not modelled, and the real managers may choose fewer receivers.
 
 If the log reached nowhere, and nobody replaced the node:
 
