@@ -772,3 +772,50 @@ Judged by reading the differences since f0b6ed9af, by one that wrote none of the
 `TwoRegions.steadyStatus` withholds the rare branch "streams are regrouped for no reason" while it waits, since it [demanded quiet of a disturbance that never ends](bugs/waiting-for-quiet-under-forced-regroupings.md). Its 20 tries of three seconds, the seeds and the assertions stay, and any change that the cluster makes of its own accord still fails it. The branch is still drawn for, so a world that does not take it runs as before. No forced regrouping begins during the wait any more; they go on before and after it.
 
 A second reader judged it as strict for the product: only a disturbance of the emulator's own is held back, and only during that wait.
+
+## A review of the changes for differences, cold keys and several services
+
+Judged by reading the differences since 6f0844fc2, by one that wrote none of them, and the later changes to tests that were added since. Only seed 202704010787 was run, with both workloads.
+
+### Looser
+
+| Change | Verdict |
+|---|---|
+| `SharedCluster` relayed fewer messages after seed 202704010787 passed its 2,000,000 events | **A lighter workload after a failure, and restored.** Its reason was that the services fed each other without end. But a relayed message causes 0.28 further ones, and with a larger budget the old run ends after 2,122,269 events and passes every check. The budget stays too, so that seed is still reported as a `storm`, and a few like it may be. |
+| CI's audit took streams, and no other audit ran | **Narrower, and restored.** It runs with and without them. |
+| CI's roll turns `regroup` on, with 1,200 partitions for 24 | **Stricter, and narrower.** It also demands a gathering with no copy. No job now rolls a cluster whose partitions stay alone, which is the default. |
+| `scale/calm.toml` lost `cpu_percent = 175`, and runs for 7 s with a lost rack, not for 15 s | **Lighter, and harsher.** It is a new benchmark that no job runs. Its figures from before and after cannot be compared. |
+| `LatePrimaryTest.aLossyNodeStaysOut…` demands one term where it demanded one version | **Slightly looser, and right.** A verdict on the lossy learner changes the version too. That the node is no member is now asked after every write, with the same 30 ms. |
+| `store/unreadable-end-of-the-log-stops-a-node` takes its wait's result, and does not look again | **Slightly looser, and right.** The second look met handovers, also with no bad sector. A node that stops just after the cluster was whole would now pass that round. |
+| The audit's `_holders` waits up to 60 s for three members | **As strict without streams,** where it used to crash on two. With them it passes over a backup that is left out, and nothing else in the audit bounds that time. |
+| `ColdKeysTest`'s run with a restart has 400 requests a second for 8 s, and had 600 | **Lighter,** within minutes of its first version and with no reason given. Exploration draws cold data at any rate. |
+| An emulated process has 64 threads for reads, not 16 | **Kinder, and right.** A real one has 64. |
+| `ReplayRulesTest` exempts `CallScope` | **Right.** A service can read nothing from it. |
+| `EventsInOrder` and `GroupDeliveries` accept an empty event | **Right, with a gap.** The log must have blanked that cursor. They do not demand that a read behind the blanking is empty. |
+
+### Were the last easings undone?
+
+| Eased then | Now |
+|---|---|
+| The three saved floods of one key | **Restored:** `reconfigurations = 0`. |
+| `SlowMachineTest` in a lull | **Restored.** The slow node leads nothing, and the test that was added stays. |
+| The mark of `copiesLeaveTheLogsOfNearlyFullNodesRoom` | **Gone,** with the same 100 timings. |
+| Searches for erased bytes were blind to compressed blocks | **Mended,** and a test shows that they see one. |
+| Overloads were not explored beside regrouping | **Mended** for those with a fault. |
+| `OverloadDraw` allowed four changes for each partition | **Restored** for 1 and 2,000 users, with or without streams. **Not for 20,** which may make 40 changes. That is more than before in a cluster of under ten partitions, and it was 0 at first. |
+| `SaturationTest`'s two machines hand primaries over | **Not restored.** The limit on the first one's wait falls from 1,000 to 600 ms. With no relief it waited 208. |
+| `LoadBalanceTest.aPassingSkewMovesNothing` | **Not restored.** A new test allows the skew of 45 s exactly one move, and none back. |
+| `DamagedStreamsTest` flips a file's first block, and not its end | **Not restored.** A lost root still stops its whole shard. |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| Marks are gone from `FailedReadsTest` and `BeyondACutTest`, and five scripts from `checks/bugs/open` | **Stricter.** The first test now needs the managers' leave, and demands the stop without it. |
+| `ReadThreadsTest` and `DashboardTest` each replace a test | **As strict.** The first one's subject is deleted. The second asks more of the same plots. |
+| `RealThreadsTest` numbers a parked write anew. `MessageLedger` passes over an entry that opens a bundle. | **As strict.** The writes and checks stay. A message that such an entry lost would still be owed. |
+| The guard of `roles-go-to-a-node-that-catches-up` is a new story, and three plants follow their lines | **As strict.** The plants do the same, and the old story stays. |
+| `HeapRig` says `regroup = 0`, and saved seeds say `set_aside_call` for `slow_call` | **The same runs as before.** |
+| New seeds also draw cold data, absences and several services | **Wider.** A seed with absences gets the disk store, so the memory store has a sixth fewer of the inbox's seeds. |
+| The scripts share four rigs, and the chat's tests name two services | **As strict.** Only paths and names change. The rigs that were deleted were not compared line by line. |
+| `HotKeyTest`, `LaggingBackupTest`, `PacingTest`, `StoreHistoryTest`, `IdPressureTest`, `RealKeysTest`, `EraseTest` | **As strict.** Signatures change, helpers are shared, and cases are added. |
