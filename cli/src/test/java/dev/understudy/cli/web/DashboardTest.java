@@ -83,7 +83,7 @@ class DashboardTest {
         : Fleets.status(4000, 80, 17);
   }
 
-  /** Every call of {@code append} takes 5 to 10 ms. */
+  /** Every call of the method append takes 5 to 10 ms. */
   private static Activity activity(long appends) {
     TimeCounts times = new TimeCounts(List.of(0L, 0L, 0L, 0L, 0L, appends));
     return new Activity(
