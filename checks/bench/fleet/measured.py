@@ -42,6 +42,13 @@ def percentile(counts, share):
     return float("nan")
 
 
+def on_time(report, late, seconds):
+    """Numbers a late load's seconds as those of its round."""
+    waits = ([0] * late + report["longest_write_wait_ms_by_s"])[:seconds]
+    histograms = ([None] * late + report["for_merge"]["write_us_by_s"])[:seconds]
+    return report | {"longest_write_wait_ms_by_s": waits, "for_merge": {"write_us_by_s": histograms}}
+
+
 def flatten(sample):
     """Names each figure by its path, as in ("cpu_ms", "idle") or ("node/loop", "queued")."""
     flat = {(group, name): value for group, values in sample.items() if isinstance(values, dict)
@@ -108,7 +115,7 @@ class Phase:
     def write_millis(self, seconds):
         counts = collections.Counter()
         for report in self.reports.values():
-            for text in report["for_merge"]["write_us_by_s"][seconds.start:seconds.stop]:
+            for text in filter(None, report["for_merge"]["write_us_by_s"][seconds.start:seconds.stop]):
                 counts.update(decode_histogram(text))
         return counts
 
@@ -127,7 +134,7 @@ class Run:
                 found.append(Phase(name, step, min(it["began"] for it in first), max(it["at"] for it in first)))
         marks = sorted((it["began"], " ".join(it["words"])) for each in self.machines for it in each.all("mark"))
         for measured in {it["start"]: it for load in self.loads for it in load.all("measured")}.values():
-            reports = {load.host: it["report"] for load in self.loads for it in load.all("measured")
+            reports = {load.host: on_time(it["report"], it.get("late", 0), it["seconds"]) for load in self.loads for it in load.all("measured")
                        if it["start"] == measured["start"]}
             end = measured["start"] + measured["seconds"]
             cuts = [(measured["start"], measured["name"])] + [it for it in marks if measured["start"] < it[0] < end]
