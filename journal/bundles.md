@@ -63,3 +63,30 @@ A lane is a partition's queue in the client. With many partitions nearly every c
 Now a new lane's call leaves at once if the link has room, and the lane waits in a ring. An answer in time empties its place, so no tick touches it. Only a late one is woken, and is then treated as before.
 
 Of the client's samples at 100,000 partitions, the tick had 13.6%, the link's queue 8.5% and finding the route 8.6%. The last was a cache miss in the routes that had changed since the pages were loaded. A stream's route is now held once for each 64 partitions.
+
+## Figures
+
+The aim for each was 0.8 of the rate with few partitions, and **all missed it**. These are three rounds of 1e653c375 with 48 streams on one machine of 32 cores, with the data on tmpfs and three or four clusters side by side.
+In the first two rounds the machine's processors waited for their host for much of the time.
+
+| | 225 partitions | 7,200 | 100,000 | 100,000 before this work (6f0844fc2) | Kept with 100,000 |
+|---|---|---|---|---|---|
+| Thousand deliveries a second, to groups of 1,000 | 122; 67; 129 | 40; 40; 64 | 39; 29; 44 | 31; 15; 36 | 0.32; 0.44; 0.34 |
+| A backup of a million messages, s | 11.5; 9.6; 10.1 | 14.5; 10.4; 10.3 | 24.8; 15.1; 15.5 | 29.7; 19.7; 18.4 | 0.46; 0.64; 0.65 |
+| Its restore, s | 8.0; 3.8; 4.2 | Cut off; 6.2; 6.2 | Cut off by the round's limit | Cut off | |
+
+| `many-users.toml`, with inboxes of 4 and 12 s of measuring | 24 partitions | 7,200 | 100,000 |
+|---|---|---|---|
+| Thousand writes a second | 84; 151; 148 | 58; 112; 115 | 37; 82; 80 |
+| Of the rate with 24; the aims are 0.92 and 0.8 | | 0.70; 0.74; 0.77 | 0.44; 0.54; 0.54 |
+
+- **Most of the old 0.02 had gone before this work,** with the shared searches of [the last entry](resting-partitions.md#messages-a-miss), which had not been timed. Bundles and the written codecs together gained 1.2 to 2.0 times, and were not timed apart.
+- A restore of 0.6 million messages into 100,000 partitions took 34 s with the first change above and 28 s with all three, in single runs on four busy cores. The last entry had 35 s before any, and 5.2 s with 225 partitions. So it keeps about 0.18, where it kept 0.15.
+- The client's change was not timed by itself. The shares of `many-users` are lower than the 0.85 and 0.70 reported before, but those had inboxes of 20 and another build, so they do not compare.
+- Feeds and switches were not changed or timed.
+
+## What stands in the way
+
+- **A delivery costs a plain write with that many partitions, and a batch and a receipt besides.** Among 225, a batch has at least four messages and shares its visit to the partition. So a service that mostly posts to large groups is about twice as fast with 225 partitions as with 7,200.
+- **A write's visit to its partition misses the processor's caches,** on the loop and on the worker of each replica. In a profile at 100,000 partitions the worker spent a quarter of its time on warming memory, and no method of the loop had over 4%.
+- **A backup takes about 55 µs more for each partition, and a restore 230,** in flat profiles. That matters with ten messages in a partition, as here, and not with thousands.

@@ -58,7 +58,7 @@ The last row had a cause of its own, which a profile showed. When receipts came 
 **What stands in the way is the outbox's format.** Parcels, backlogs and marks are rows for each *pair of partitions*. Among 225, a post to a group makes 225 parcels, and a batch takes those of many posts.
 Among thousands, each message has its own parcel, backlog row, batch, receipt and mark, and the sender's one partition writes and deletes two rows for it. The marks also stay for good, and `outbox_backlog` no longer bounds anything, so only a short disk stops a flood.
 The cure is one parcel for each write, and one mark for each source and *stream*. But restores, standbys and divisions all rest on marks by partition, and streams regroup. That was not begun.
-Until then `cluster up` does not choose 7,200 partitions for a service that has an outbox.
+[Bundles](bundles.md) came of that.
 
 ## Feeds
 
