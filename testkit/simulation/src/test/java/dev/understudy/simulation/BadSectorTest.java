@@ -163,6 +163,10 @@ class BadSectorTest {
 
   private static void restartWithAnUnreadEnd(Story story, List<Integer> nodes) {
     nodes.forEach(node -> story.stop(node, Machine::kill));
+    startWithAnUnreadEnd(story, nodes);
+  }
+
+  private static void startWithAnUnreadEnd(Story story, List<Integer> nodes) {
     for (int node : nodes) {
       story.cluster.nodes.get(node).mayHalt = true;
       story.harms.onHarm(story.node(node), Monitor.Harm.DAMAGED);
@@ -193,6 +197,27 @@ class BadSectorTest {
       assertEquals(0, story.count(Seen.copyReceived()));
       List.of(1, 2).forEach(node -> story.stop(node, Machine::kill));
       assertEquals(saved, story.client.bodies());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 12})
+  void alsoIfPrimariesHaveMovedAmongTheOthersMeanwhile(int streams) {
+    try (Story story =
+        new Story(
+            1, "settings.store", "disk", "fleet.partitions", 48, "settings.streams", streams)) {
+      IntStream.range(0, 20).forEach(i -> story.client.append(i + "x".repeat(1000)));
+      story.client.append("the last");
+      story.stop(0, Machine::kill);
+      story.run(ofSeconds(5));
+      story.stop(1, Machine::kill);
+      story.start(1);
+      story.run(ofSeconds(20));
+      startWithAnUnreadEnd(story, List.of(0));
+
+      story.awaitEvent(logged(Level.ALARM, GIVES_UP));
+      story.awaitWhole(3);
+      assertEquals(21, story.client.bodies().size());
     }
   }
 

@@ -91,9 +91,13 @@ final class LeftoverCopies {
             .filter(each -> !each.isLogKeeper() && facts.view(each).life().equals(each))
             .filter(each -> facts.fleet.wasHeardSince(facts.view(each), sinceNanos))
             .toList();
+    // A handover among the same members raises no floor, and needs no witness.
+    boolean isSettled =
+        config.evidence().floor().term() == config.term()
+            || (config.released() && config.evidence().vouchers().isEmpty());
     return config.member(node) == null
         && !holds.isHeld(config.partition())
-        && config.evidence().floor().term() == config.term()
+        && isSettled
         && Config.areTwoCopies(heard, config.filling());
   }
 
