@@ -15,7 +15,7 @@ from pathlib import Path
 from record import LAUNCHER
 
 DEFAULT_LEASE = "300ms"
-GATHERED = re.compile(r"partitions are now in (\d+) streams, and 0 are alone")
+GATHERED = re.compile(r"partitions are now in (\d+) streams, and (\d+) are alone")
 QUICK_COMPILER = "-XX:TieredStopAtLevel=1"
 
 
@@ -205,13 +205,13 @@ class Cluster:
         return any(words in log.read_text() for log in (self.root / "logs").glob("manager-*.log"))
 
     def await_gathered(self):
-        """Returns how many streams there are, once the managers have said that no partition is alone."""
+        """Returns how many streams there are, once the managers have said so. One with no small neighbour stays alone."""
         def told():
             logs = (self.root / "logs").glob("manager-*.log")
             lines = sorted(line for log in logs for line in log.read_text().splitlines())
-            return [int(found[1]) for found in map(GATHERED.search, lines) if found]
+            return [int(found[1]) for found in map(GATHERED.search, lines) if found and int(found[2]) < int(found[1])]
 
-        wait_until(told, "all partitions were in streams", 600, 1)
+        wait_until(told, "the partitions were gathered", 600, 1)
         return told()[-1]
 
     def times_nodes_logged(self, words):

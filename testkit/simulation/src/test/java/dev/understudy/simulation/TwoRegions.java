@@ -208,11 +208,13 @@ final class TwoRegions implements Monitor, AutoCloseable {
 
     void recover(List<Integer> emptied) {
       Configurations configs = processObserver.checkers.configurations();
+      // A stream that has been recovered may be divided before its other partitions' turn.
       Set<Integer> logs = new HashSet<>();
-      for (int partition : emptied) {
-        if (!logs.add(Objects.requireNonNull(configs.of(partition)).partition())) {
-          continue;
-        }
+      List<Integer> oneOfEach =
+          emptied.stream()
+              .filter(each -> logs.add(Objects.requireNonNull(configs.of(each)).partition()))
+              .toList();
+      for (int partition : oneOfEach) {
         OperatorMessage.Recovery offer =
             ask(new OperatorMessage.Recover(partition, 0), OperatorMessage.Recovery.class);
         processObserver.checkers.expectRecoveries();

@@ -50,7 +50,10 @@ public final class Regroupings {
   private final Map<Integer, Turns> byPrimary = new TreeMap<>();
   private long busyUntilNanos;
 
-  /** The log gets one line for all the regroupings that follow one another. */
+  /**
+   * The log gets one line for all the regroupings that follow one another. An earlier leader may
+   * have owed one.
+   */
   private boolean isUntold;
 
   /** What is wished of one primary. It has been asked for the first, if that has a deadline. */
@@ -68,6 +71,7 @@ public final class Regroupings {
     this.refuse = refuse;
     state = facts.state;
     isOn = policy.streamsPerLoop() > 0;
+    isUntold = isOn;
     shares = new Shares(facts, policy.streamsPerLoop());
   }
 
