@@ -66,9 +66,23 @@ The emulator's figures are from its built-in prices. The real processes shared f
 | `scenarios/scale/gathering.toml`: 15,000 partitions, 2,000 calls/s, a kill and a power loss meanwhile | 328 ms | No copy, and 50 streams after 55 s. With `regroup=0` the same faults cost 726 ms, and repairs stood still for 15 s. |
 | `checks/audit/regroup --from` release 0.6: 3 nodes, 7,200 partitions, 1,000 calls/s | 275 ms while rolling, 226 ms while gathering | 51 streams after 26 s |
 | That with `--faults`: two nodes are killed in turn | 331 ms while rolling, 379 ms while gathering | 54 streams after 51 s |
-| `checks/audit/regroup --grow 9 --partitions 60000 --rate 500` | **1,805 ms** while evening out, 169 ms while the nodes started | 144 streams, and 1.06 times the mean after 57 s |
+| `checks/audit/roll --from` release 0.6: 4 nodes, 3,000 partitions, 300 calls/s, a crash and a way back | 178 ms | 65 streams, and no copy |
 
-The last misses the aim of 500 ms. Twelve JVMs shared the four cores there, on a machine whose load was 85, and the wait was not traced. On real processes nothing counted the copies of a gathering, since the release's `load` is refused the status at level 3.
+`STEP_SECONDS=35 checks/bench/growth` has 60,000 partitions and 30,000 calls/s on a quiet machine of 32 cores, with the data on tmpfs. Each build ran once, and others changed the balance by waits between them. The fullest node is compared with the mean 32 s after the nodes were started.
+
+| Build | Longest wait, 3 to 9; 9 to 24 | Partitions held, of 9; of 24 | Requests led, of 9; of 24 |
+|---|---|---|---|
+| Counting streams, and comparing sets by partition | 779; 446 ms | 1.34; 2.32 | 1.17; 2.65 |
+| Weighing them, and comparing by runs | 141; 124 ms | 1.04; 1.07 | 1.26; 1.13 |
+
+## The audit
+
+`checks/audit/run --shape 5 5 600 --set streams=20 --set regroup=16 --rate 300 --full 10 --post --seed 2 --minutes 25` ran 39 episodes and 444,000 calls on four starved cores. It was **not clean**.
+
+- In `old_damage`, one member has syncs of 50 ms and the other two lose their disks. The slow one had been left out, so a delivery that watchers had seen was lost. `recover` warned of that, and the readers were told.
+- In `lasting_misled_leader`, two streams waited 17.5 s, until the cut ended. Backups had been left out all the while, so probably both of their members were beyond it.
+
+Both episodes take a whole cluster to keep three members until it is hurt. P1 and P4 speak only of the current members, but leaving a backup out does cost one fault's tolerance while it lasts. That must be decided before streams become the default.
 
 ## What failed
 
@@ -86,5 +100,5 @@ None was in the model's rules. It takes the log and the store's list as one disk
 2. If a shared run loses its root, and parity cannot restore it, all partitions of its shard are damaged on that node.
 3. An ended log's object stays on the heap until the node restarts.
 4. Four of the model's rules have no planted bug: `END_IN_OWN_TERM`, `STORE_ALL_CHILDREN`, `NOTHING_BESIDE_BASE` and `RECOVER_KEEPS_PARTITIONS`.
-5. No real cluster of 24 nodes has grown this way.
+5. Real growth has been timed only with little data, and on one machine.
 6. Exploration draws no regrouping beside an overload, whose seeds expect no reconfiguration. When it did, two of them took 4 and 16 s to settle.

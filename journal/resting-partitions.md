@@ -89,6 +89,9 @@ This is `all-partitions.toml` with 144 streams on nine nodes of two cores. The a
 |---|---|---|---|---|
 | Before this work, several runs | 206 to 272 ms | | 530 to 634 ms | |
 | dd7d56a4 | 451 ms | 419 ms | 557 ms | 217 ms |
+| With regrouping, shortened to 40 s with a preload of 2 | 85 ms | 126 ms | 646 ms | 193 ms |
+| That, with shorter leases and primaries that peers depose | 146 ms | 139 ms | 500 ms | 107 ms |
 
-In that kill the first decision came after 112 ms, and no node applied one before 293. The cause was not found, and three nodes with 100,000 partitions did not show it. Three things were changed on suspicion: the managers rehearse with streams, `StreamLocated` has a written codec, and a new primary looks at no partition unless the service has work of its own.
-Of the zone's wait, 256 ms pass before the silence counts. The nine nodes were not run again after those changes, nor were the messages after theirs.
+The last run missed the scenario's limit by 0.3 ms. Its first streams committed again after 208 ms, and the rest of the wait was the backlog.
+In the kill of dd7d56a4 the first decision came after 112 ms, and no node applied one before 293. The cause was not found, and three nodes with 100,000 partitions did not show it. Three things were changed on suspicion: the managers rehearse with streams, `StreamLocated` has a written codec, and a new primary looks at no partition unless the service has work of its own.
+Of the zone's wait, 256 ms pass before the silence counts. 

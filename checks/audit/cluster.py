@@ -226,7 +226,7 @@ class Cluster:
     def set(self, key, value):
         """Each process has it from its next start."""
         self.settings[key] = value
-        understudy("cluster", "up", "--dir", self.root, "--timeout", 0, *_as_options(self.settings))
+        understudy("cluster", "up", "--dir", self.root, "--timeout", 0, *_as_options(self.settings), launcher=self.launcher)
 
     def await_whole(self, seconds=120):
         seen = {}
