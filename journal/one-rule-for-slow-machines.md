@@ -292,6 +292,32 @@ These are emulated. *Flat out* is `SaturationTest`'s node at 235%, whose longest
 
 **The 208 ms are not won back.** A call that meets a handover passes the slow loop about nine times and not four. It is abandoned at the release, waits there for the new configuration, and at the successor first for the opening entry and then for its own, each of which the old primary must acknowledge. Running writes behind the opening would save two of those passes.
 
+The node is also less overloaded than it was, by the load figures that it no longer gets, so part of that gain is no gain in handovers.
+
+### On real processes
+
+Each is one shortened run on an idle machine of 32 cores, beside another cluster, with every answer checked. The first column is from before the receiver's recent load, the lost time and the limit of 80% counted, and had `regroup = 16`. The cells are p99 / longest wait in ms.
+
+| Case, with 16 streams a node | Seed 1 | Seed 2, with all changes | Aim |
+|---|---|---|---|
+| `noise` | **132** / 395, **18%** on two copies | **256 / 570, 16%** | 130 / 450, 15% |
+| The p99 of its stops alone | 93 | 172 | |
+| `zone+noise` | 202 / **769** | 220 / 488 | 250 / 600 |
+| The same with 12 nodes, Zipf 0.9 and `every_s=1.5,longest_ms=200,most_lost=0.7`, seed 3 | | **379 / 833** | 250 / 600 |
+| `roll`, through two nodes | 20 / **267** | 22 / **203** | 30 / 200 |
+| `even`; `hot`; `costly`, p99 | 17; 32; **154** | | Twice `even` |
+
+`many-users.toml` made no reconfiguration with lone partitions, and none with 48 streams. It counts from the end of the preload, and during that cold nodes still moved a few primaries in both. With `regroup = 16`, on the first column's build, it made 112.
+
+The nine dense nodes' kill and power loss were not run.
+
+### What stands in the way now
+
+- **A returning zone is not whole after 20 s of noise.** Its nodes have one core, and are 90 to 99% busy for their first 6 to 10 s. Through those runs 82 to 88% of the partitions lacked a member.
+- **`costly` is no half-busy fleet.** Its backups pay nearly as much as its primaries, so some node carries two keys at 40% each beside its other work.
+- **A real loop is two thirds busy at half the rate,** so peers soon count as full. On 18 machines one node kept 1.6 times its share for 12 s, at 150 to 200 ms a call. The loop's own cost for a call would say more than its busy share.
+- **The 769 and 833 ms were not traced.**
+
 ### Two seeds
 
 202701354999 was an even overload that made 32 changes. 202701351296 had three streams on four nodes, and settled after 1.022 s where 1 is allowed. Both pass now with no move, but their runs on the older build were not traced.
