@@ -802,7 +802,7 @@ Judged by reading the differences since 6f0844fc2, by one that wrote none of the
 | The mark of `copiesLeaveTheLogsOfNearlyFullNodesRoom` | **Gone,** with the same 100 timings. |
 | Searches for erased bytes were blind to compressed blocks | **Mended,** and a test shows that they see one. |
 | Overloads were not explored beside regrouping | **Mended** for those with a fault. |
-| `OverloadDraw` allowed four changes for each partition | **Restored** for 1 and 2,000 users, with or without streams. **Not for 20,** which may make 40 changes. That is more than before in a cluster of under ten partitions, and it was 0 at first. |
+| `OverloadDraw` allowed four changes for each partition | **Restored** for 1 and 2,000 users, with or without streams. **Not for 20,** which may make 40 changes. That was more than before in a cluster of under ten partitions, which has since got its four for each back. It was 0 at first. |
 | `SaturationTest`'s two machines hand primaries over | **Not restored.** The limit on the first one's wait falls from 1,000 to 600 ms. With no relief it waited 208. |
 | `LoadBalanceTest.aPassingSkewMovesNothing` | **Not restored.** A new test allows the skew of 45 s exactly one move, and none back. |
 | `DamagedStreamsTest` flips a file's first block, and not its end | **Not restored.** A lost root still stops its whole shard. |

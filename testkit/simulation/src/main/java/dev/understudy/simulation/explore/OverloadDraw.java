@@ -78,7 +78,8 @@ final class OverloadDraw {
       return StreamDraw.withRegroupings(drawn, seed);
     }
     // A few keys may leave some node with room. Each may then move once, which is two changes.
-    int changes = drawn.bursts().get(0).users() == FEW_USERS ? 2 * FEW_USERS : 0;
+    int moves = Math.min(FEW_USERS, 2 * drawn.fleet().partitions());
+    int changes = drawn.bursts().get(0).users() == FEW_USERS ? 2 * moves : 0;
     return drawn.withLimit("under_replicated_s", 0).withLimit("reconfigurations", changes);
   }
 
