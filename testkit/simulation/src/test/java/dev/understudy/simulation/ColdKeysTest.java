@@ -90,8 +90,7 @@ class ColdKeysTest {
   void allPromisesHoldOnColdData(String inboxState, boolean hasAllFeatures) {
     NarrowExcusesTest.assertHolds(
         NarrowExcusesTest.with("fault = [{ at = '3s', do = 'restart', target = 'primary:u0' }]")
-            .with("workload.rate", 400)
-            .with("workload.duration", "8s")
+            .with("workload.rate", 600)
             .with("settings.store", "disk")
             .with("settings.segment_bytes", "8KB")
             .with("settings.checkpoint_bytes", "8KB")
