@@ -19,6 +19,7 @@ One file for each design decision: the problem, the options tried with their num
 - [Trusting, writing off and rebuilding the managers](managers-by-evidence.md)
 - [Peers as go-betweens for a node that reaches no manager](go-betweens.md)
 - [A rebuilt partition needs every member's copy](rebuild-needs-every-member.md)
+- [Why each wait for an operator stays](waits-that-look-alike.md)
 - [The failing seeds that slow hardware did not explain](takeovers-that-give-way.md)
 - [The managers' Raft core](raft-core.md)
 - [Leases: one epoch for each connection](leases.md)
@@ -97,6 +98,8 @@ One file for each design decision: the problem, the options tried with their num
 - [Checking the function of an asynchronous call](async-functions.md)
 - [Converting the heap data of the releases](converting-released-heap-data.md)
 - [The gateway answers only what is settled](gateway-settles.md)
+- [Late writes, and writes that name their predecessor](late-writes.md)
+- [One time](one-time.md)
 - [Rows of a key, system commands and due work](keyed-foundation.md)
 - [The encoding of saved states](state-codec.md)
 - [One exact rule for `save` and `load`](exact-save-and-load.md)
@@ -193,3 +196,8 @@ One file for each design decision: the problem, the options tried with their num
 - [Whole applications in the emulator](applications.md)
 - [Checking the calls that no client makes](checking-later-calls.md)
 - [Runs of the audit and of the planted bugs](audit-runs.md)
+- [Exploring restores and switches](exploring-restores-and-switches.md)
+- [An independent check of 00cb3743](independent-check.md)
+- [Excuses cover only what earned them](narrow-excuses.md)
+- [Which bugs of `recover` exploration finds](planted-bugs-of-recover.md)
+- [Racks and zones on real processes](racks-and-zones-recorded.md)
