@@ -68,6 +68,8 @@ The emulator's figures are from its built-in prices. The real processes shared f
 | That with `--faults`: two nodes are killed in turn | 331 ms while rolling, 379 ms while gathering | 54 streams after 51 s |
 | `checks/audit/roll --from` release 0.6: 4 nodes, 3,000 partitions, 300 calls/s, a crash and a way back | 178 ms | 65 streams, and no copy |
 
+The two runs of `checks/audit/regroup` above are from before placement weighed streams. A later one with `--faults` shared starved cores: every answer was right, and writes waited up to 3.3 s, but 0.8 s before anything had been done. It has yet to be timed again on a quiet machine.
+
 `STEP_SECONDS=35 checks/bench/growth` has 60,000 partitions and 30,000 calls/s on a quiet machine of 32 cores, with the data on tmpfs. Each build ran once, and others changed the balance by waits between them. The fullest node is compared with the mean 32 s after the nodes were started.
 
 | Build | Longest wait, 3 to 9; 9 to 24 | Partitions held, of 9; of 24 | Requests led, of 9; of 24 |

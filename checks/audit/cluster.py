@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import math
 import os
 import re
 import shutil
@@ -205,11 +206,16 @@ class Cluster:
         return any(words in log.read_text() for log in (self.root / "logs").glob("manager-*.log"))
 
     def await_gathered(self):
-        """Returns how many streams there are, once the managers have said so. One with no small neighbour stays alone."""
+        """Returns how many streams there are, once the managers have said so.
+
+        Only those with one primary and the same members merge, so one of each such kind may stay alone.
+        """
+        kinds = len(self.nodes) * math.comb(len(self.nodes) - 1, 2)
+
         def told():
             logs = (self.root / "logs").glob("manager-*.log")
             lines = sorted(line for log in logs for line in log.read_text().splitlines())
-            return [int(found[1]) for found in map(GATHERED.search, lines) if found and int(found[2]) < int(found[1])]
+            return [int(found[1]) for found in map(GATHERED.search, lines) if found and int(found[2]) <= kinds]
 
         wait_until(told, "the partitions were gathered", 600, 1)
         return told()[-1]
