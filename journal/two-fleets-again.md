@@ -32,12 +32,12 @@ The fleet has less room than its slice. A node has 24 clients and not 9, and sen
 
 | Found | What became of it |
 |---|---|
-| In both runs two machines were set aside during the preload, and replaced. | As designed. But two is the limit among 48, so a third that lost up to 62% of its time stayed a member for minutes. Open. |
+| In both runs two machines were set aside during the preload, and replaced. | As designed. But two is the limit among 48, so a third that lost up to 62% of its time stayed a member for minutes. In [a later slice](where-the-time-goes.md#a-slice-with-two-builds) two nodes that lost over half their time led little or nothing, and writes still waited. Open. |
 | Run A: no relief while a zone was out. | [Mended](bugs/no-relief-while-a-zone-is-out.md). Run B had five reliefs during the outage, the first after 5 s. **Its waits were longer all the same.** |
 | Run B: a restarted node ended with 263 replicas, where the mean is 225. Its disk went from 74% to nearly full in about 35 s, and later fell to 56%. Meanwhile 1,159,027 appends were refused. | Open, and not traced. We think that copies came in while its merges were behind. |
-| Run B's zone was lost in the midst of that, while 46 partitions needed stand-ins. That node was relieved only 16 s later. | Open. We take it for the cause of the 11.6 s. |
+| Run B's zone was lost in the midst of that, while 46 partitions needed stand-ins. That node was relieved only 16 s later. | We took it for the cause of the 11.6 s. The slice lost a zone at the same rate for each node with no disk near full: 7.9 s with release 0.6, and 1.8 s since. So most of it needed no full disk, and is gone. |
 | With little page cache a node read only 1,000 blocks a second, but its reading threads waited for a core five times as long as they ran, and the workers waited for them. | Workers now wait less (48d9d0db). Run B did not show a gain. |
-| Restarted nodes fell behind when they got their primaries back, about 25 s later. | Open. |
+| Restarted nodes fell behind when they got their primaries back, about 25 s later. | Closed at half the rate, where the slice's returns cost 0.6 to 0.7 s without streams. At the full rate its nodes were behind before the return, so it does not say. |
 | A load whose machine lost half its time fell behind by 8 s. | It counts in the figures, since a wait runs from when a write was due. |
 
 **Mistakes.** Run A went from rest to the full rate with a warm-up of 5 s, and its first 12 s worked that off. Run B therefore began with 20 s at half the rate, at a p99 of 414 ms. The patch that timed writes inside the nodes no longer applied in run A, which we saw only afterwards.

@@ -113,3 +113,70 @@ The limit is eight to twelve times the rates reached, and no one change closes t
 
 The question: do the waits of the controller, of leaving backups out and of the staged return hold with separate kernels, disks and networks on shared hosts, at the full rate, and are they shorter than release 0.6's on the same machines?
 One machine cannot say, since its nodes share their pauses and their network loses nothing. Nor has a roll from 0.6 or a flood ever run on more than one. 18 nodes are the fewest with three zones in which a rack is a small part.
+
+### The answer
+
+**At half the rate a zone's loss is much shorter than with release 0.6. At the full rate every wait is longer,** and no aim for a wait was met there.
+
+These are 18 nodes of 4 cores in nine racks and three zones, with TLS, 22.5 million users and 28 clients on 14 machines (`checks/bench/fleet/slice.toml`). The full rate is 562,000 writes/s. All builds had the same machines and edf976f49's client.
+Each cell is one run, and all 1,230 million requests passed the check. The runs took 104 core-hours.
+
+| Longest write wait, s | Aim | Release 0.6, 1,350 partitions | e2eead359, the same, no streams | edf976f49, 112,500 partitions in streams |
+|---|---|---|---|---|
+| **Half the rate:** p99 in ms with no fault (the bare path's) | 50, or 1.5 times the bare path | 197 (100) | 106 (37) | 147 (26) |
+| No fault | | 0.7 | 0.4 | 1.1 |
+| A rack killed; its return | 0.6 | 0.2; 0.9 | 0.4; 0.7 | 1.2; 0.6 |
+| A zone and the leader cut off; their return | 1 | 7.9; 6.5 | 1.8; 0.6 | 3.3; 1.6 |
+| **The full rate:** p99 in ms with no fault | The same | 2,228 (94) | 1,507 (86) | 6,554 (28) |
+| No fault | | 5.9 | 8.5 | 38 |
+| A rack killed; its return | 0.6 | 6.1; 4.5 | 11; 17 | 44; 62 |
+| A zone and the leader cut off; their return | 1 | 2.9; 3.8 | **12; 20** | 68; 59 |
+| Thousands of writes/s carried without the zone | 562 | 561 | 508 | 371 |
+| The workers, % of a core with no fault | | 89 | 99 | 105 |
+| The most that a host took of a node, %: in the zone's loss at half the rate; at the full rate | | 16; 8 | 30; 4 | 5; 11 |
+
+- **The roll from 0.6** to edf976f49 at half the rate took 280 s. Writes waited up to 1.9 s while the managers restarted and 5.7 s for the nodes, where the aim is 0.5. The slowest nodes then had almost no idle time left. That was not traced further.
+- That cluster then began to gather its partitions, and 42 s later ran the faults at the full rate: 15 s for the rack, 25 s for the zone and 39 s after it. Two of the surviving machines lost over half their time to their hosts, so that is no comparison with 0.6.
+- **A flood** of three times half the rate, for 30 s with streams, carried 530,000 writes/s, against 524,000 at the full rate just before. The loads had their last answers 21 s after it, where the aim is 5. Three times the full rate was not run.
+
+This is the run with streams.
+
+| | Start | Preload | No fault full | Zone cut full | No fault half | Rack killed half | Rack returns half | Zone cut half | Zone returns half | Flood at half | Check |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Thousands of writes/s offered |  |  | 563 | 562 | 281 | 282 | 281 | 281 | 281 | 844 |  |
+| Carried |  | 835 | 558 | 371 | 281 | 281 | 281 | 281 | 282 | 530 |  |
+| **Seconds taken / the limit** | 17 | 189 / 29 | 61 / 2.6 | 76 / 1.0 | 26 / 1.3 | 10 / 0.5 | 30 / 1.6 | 17 / 0.8 | 31 / 1.6 | 51 / 2.9 | 119 / 6.3 |
+| **Half / 90% / the last machine finished, s** | 16 / 17 / 17 | 183 / 185 / 189 | 41 / 60 / 61 | 73 / 76 / 76 | 26 / 26 / 26 | 10 / 10 / 10 | 30 / 30 / 30 | 16 / 16 / 17 | 30 / 31 / 31 | 51 / 51 / 51 | 97 / 112 / 119 |
+| Half / 90% / the last returning node at work again, s |  |  |  |  |  |  | 23 / 24 / 24 |  | never / never / never |  |  |
+| **A write: p50 / p99, ms** |  |  | 393 / 6,554 | 6,816 / 32,506 | 43 / 147 | 51 / 377 | 47 / 188 | 61 / 1,180 | 66 / 557 | 7,864 / 25,166 |  |
+| The bare path: p50 / p99 |  |  | 9.4 / 28 | 9.3 / 41 | 9.2 / 26 | 9.8 / 378 | 9.7 / 40 | 8.9 / 39 | 8.1 / 63 | 9.3 / 35 |  |
+| **The longest write wait on half / 90% / all of the loads, s** |  |  | 17 / 36 / 38 | 60 / 67 / 68 | 0.6 / 0.9 / 1.1 | 1.1 / 1.2 / 1.2 | 0.6 / 0.6 / 0.6 | 2.1 / 3.2 / 3.3 | 1.4 / 1.5 / 1.6 | 38 / 39 / 40 |  |
+| **Computing,** % of the nodes' cores: Understudy / collector and compiler | 5.3 / 21 | 33 / 8.5 | 46 / 5.2 | 35 / 7.8 | 32 / 2.8 | 33 / 3.0 | 34 / 5.2 | 31 / 3.2 | 33 / 3.6 | 46 / 4.2 | 21 / 2.3 |
+| **Sending** | 2.6 | 26 | 23 | 13 | 29 | 24 | 27 | 18 | 23 | 24 | 10 |
+| **Disk:** in the kernel / idle meanwhile | 0.7 / 0.6 | 5.7 / 1.2 | 2.0 / 0.7 | 2.1 / 0.8 | 2.4 / 1.6 | 2.5 / 1.2 | 2.8 / 1.3 | 2.0 / 0.7 | 3.0 / 1.7 | 2.0 / 0.9 | 0.8 / 0.7 |
+| Measuring, and all else | 9.8 | 3.2 | 3.5 | 2.7 | 3.5 | 3.6 | 3.7 | 2.8 | 3.4 | 3.5 | 3.5 |
+| **Waiting:** for the host / for work | 3.6 / 57 | 2.8 / 20 | 2.5 / 18 | 1.7 / 37 | 2.9 / 26 | 3.3 / 29 | 3.2 / 23 | 1.4 / 41 | 1.9 / 30 | 2.2 / 18 | 4.6 / 57 |
+| A node's loop, % of one core: runs / waits for a core | 6.2 / 0.4 | 63 / 27 | 71 / 26 | 52 / 15 | 65 / 22 | 57 / 23 | 63 / 23 | 50 / 17 | 56 / 22 | 70 / 27 | 24 / 11 |
+| Its workers together | 0.0 / 0.0 | 63 / 50 | 105 / 40 | 73 / 29 | 69 / 42 | 71 / 45 | 72 / 47 | 68 / 36 | 68 / 39 | 106 / 34 | 60 / 10 |
+| A load's loop |  | 41 / 5.0 | 91 / 9.4 | 104 / 8.7 | 53 / 13 | 53 / 12 | 52 / 13 | 53 / 12 | 49 / 8.4 | 94 / 11 |  |
+| The mean write waits for, ms: client and network / the primary's queue / logs and backups |  |  | 849 / 124 / 53 | 9,059 / 338 / 100 | 14 / 9.6 / 26 | 18 / 25 / 32 | 15 / 13 / 29 | 62 / 52 / 34 | 21 / 39 / 36 | 8,058 / 99 / 57 |  |
+| Reconfigurations | 0 | 4,664 | 304 | 1,024 | 622 | 431 | 577 | 1,245 | 1,135 | 131 | 4,190 |
+| The host took, %: of the last machine / of the median one | 11 / 1.4 | 16 / 2.8 | 1.1 / 1.0 | 47 / 2.0 | 2.2 / 1.8 | 9.2 / 4.5 | 12 / 5.6 | 14 / 3.6 | 3.5 / 4.5 | 6.5 / 2.5 | 0.7 / 0.7 |
+| The slowest node during the longest wait: its mean write, what its host took, partitions that it led |  |  | 0.5 s, 2%, 7518 | 0.6 s, 2%, 6442 | 0.1 s, 14%, 9375 | 0.3 s, 17%, 9375 | 0.1 s, 6%, 7562 | 0.2 s, 1%, 13439 | 0.5 s, 5%, 9927 | 0.2 s, 6%, 10221 |  |
+| **Why the last were last** | Waiting for others | A slower machine | More work than the loops can do | The same, on two thirds of them | Not traced | New primaries' reads | Not traced | New primaries' queues and reads | Primaries stayed uneven | More work | Not traced |
+
+The full rate ran before the half, without a warm-up. In the round at half the rate the loads began 4 s late, and are lined up by that.
+
+### What it says
+
+1. **The full rate is these machines' peak,** so a wait there measures how far a build falls short, and grows for as long as the round lasts. The clients were not the limit: each loop of theirs ran about half of the time.
+2. **The release has more room than this build.** Its workers take a tenth less, and it keeps up with a third of its nodes gone. Why this build then carries a tenth less was not traced. The hosts do not explain it.
+3. **Many partitions still cost more.** The loop ran 71% of the time with 112,500 against 59% with 1,350. A tenth of its samples were in its primaries' ticks, which visit each partition that has a call waiting.
+4. **The managers are not what writes wait for.** A killed rack was decided within 100 ms, and a zone with the leader in under a second.
+5. **Cached blocks were fetched as cold ones.** After both faults, calls of a second had spent 650 to 950 ms "reading the disk", while the disk made at most 400 reads a second and the reading threads waited for a core. 98d4be364 mends that, and is in the middle column.
+6. **The fleet still does not rest.** With streams it made 25 reconfigurations a second with no fault, and nodes led 3,600 to 14,700 partitions. 77e10bf00 takes away one cause. Streams were not run again after either change.
+
+### What stands in the way
+
+The one loop ran or waited for a core for 91 to 97% of its time at the full rate, while a sixth of the cores idled. At half the rate it still ran for 56 to 65%, so most of its cost is for each turn.
+Raising its priority from outside gave 541,000 writes/s against 524,000, and left its wait for a core as it was. Two loops were not tried.
