@@ -775,7 +775,7 @@ A second reader judged it as strict for the product: only a disturbance of the e
 
 ## A review of the changes for differences, cold keys and several services
 
-Judged by reading the differences since 6f0844fc2, by one that wrote none of them, and the later changes to tests that were added since. Only seed 202704010787 was run, with both workloads.
+Judged by reading the differences since 6f0844fc2, by one that wrote none of them, and the later changes to tests that were added since. Only seed 202704010787, with both workloads, and the roll were run.
 
 ### Looser
 
@@ -783,12 +783,14 @@ Judged by reading the differences since 6f0844fc2, by one that wrote none of the
 |---|---|
 | `SharedCluster` relayed fewer messages after seed 202704010787 passed its 2,000,000 events | **A lighter workload after a failure, and restored.** Its reason was that the services fed each other without end. But a relayed message causes 0.28 further ones, and with a larger budget the old run ends after 2,122,269 events and passes every check. The budget stays too, so that seed is still reported as a `storm`, and a few like it may be. |
 | CI's audit took streams, and no other audit ran | **Narrower, and restored.** It runs with and without them. |
-| CI's roll turns `regroup` on, with 1,200 partitions for 24 | **Stricter, and narrower.** It also demands a gathering with no copy. No job now rolls a cluster whose partitions stay alone, which is the default. |
+| CI's roll turned `regroup` on, with 1,200 partitions for 24 | **Narrower, and restored.** It rolls with the default settings again, and only then gathers. |
+| That gathering no longer demands that no partition is alone, after it failed | **Looser, and then narrowed.** The first demand was wrong: a run with 1,200 left one alone, as the manual now allows. Up to 63 were then accepted, and now 12, one for each primary and set of members. A new leader counts copies afresh, so the check for none misses the time of the managers' restarts. |
+| `ColdKeysTest.coldCallsBeyondTheirRoom…` counts refusals, after its one probed user turned out to be cached | **As strict.** It demands 200 to 336 refusals of the same 400 calls, and an answer to each in the end. |
 | `scale/calm.toml` lost `cpu_percent = 175`, and runs for 7 s with a lost rack, not for 15 s | **Lighter, and harsher.** It is a new benchmark that no job runs. Its figures from before and after cannot be compared. |
 | `LatePrimaryTest.aLossyNodeStaysOut…` demands one term where it demanded one version | **Slightly looser, and right.** A verdict on the lossy learner changes the version too. That the node is no member is now asked after every write, with the same 30 ms. |
 | `store/unreadable-end-of-the-log-stops-a-node` takes its wait's result, and does not look again | **Slightly looser, and right.** The second look met handovers, also with no bad sector. A node that stops just after the cluster was whole would now pass that round. |
 | The audit's `_holders` waits up to 60 s for three members | **As strict without streams,** where it used to crash on two. With them it passes over a backup that is left out, and nothing else in the audit bounds that time. |
-| `ColdKeysTest`'s run with a restart has 400 requests a second for 8 s, and had 600 | **Lighter,** within minutes of its first version and with no reason given. Exploration draws cold data at any rate. |
+| `ColdKeysTest`'s run with a restart was cut from 600 requests a second to 400, and to 8 s | **Lighter, and restored.** It had passed, and was cut only for its time. |
 | An emulated process has 64 threads for reads, not 16 | **Kinder, and right.** A real one has 64. |
 | `ReplayRulesTest` exempts `CallScope` | **Right.** A service can read nothing from it. |
 | `EventsInOrder` and `GroupDeliveries` accept an empty event | **Right, with a gap.** The log must have blanked that cursor. They do not demand that a read behind the blanking is empty. |
@@ -814,8 +816,8 @@ Judged by reading the differences since 6f0844fc2, by one that wrote none of the
 | Marks are gone from `FailedReadsTest` and `BeyondACutTest`, and five scripts from `checks/bugs/open` | **Stricter.** The first test now needs the managers' leave, and demands the stop without it. |
 | `ReadThreadsTest` and `DashboardTest` each replace a test | **As strict.** The first one's subject is deleted. The second asks more of the same plots. |
 | `RealThreadsTest` numbers a parked write anew. `MessageLedger` passes over an entry that opens a bundle. | **As strict.** The writes and checks stay. A message that such an entry lost would still be owed. |
-| The guard of `roles-go-to-a-node-that-catches-up` is a new story, and three plants follow their lines | **As strict.** The plants do the same, and the old story stays. |
+| The guard of `roles-go-to-a-node-that-catches-up` is a new story, and six plants follow their lines | **As strict.** The plants do the same, and the old story stays. |
 | `HeapRig` says `regroup = 0`, and saved seeds say `set_aside_call` for `slow_call` | **The same runs as before.** |
 | New seeds also draw cold data, absences and several services | **Wider.** A seed with absences gets the disk store, so the memory store has a sixth fewer of the inbox's seeds. |
 | The scripts share four rigs, and the chat's tests name two services | **As strict.** Only paths and names change. The rigs that were deleted were not compared line by line. |
-| `HotKeyTest`, `LaggingBackupTest`, `PacingTest`, `StoreHistoryTest`, `IdPressureTest`, `RealKeysTest`, `EraseTest` | **As strict.** Signatures change, helpers are shared, and cases are added. |
+| `HotKeyTest`, `TwoRegions.recover`, `LaggingBackupTest`, `PacingTest`, `StoreHistoryTest`, `IdPressureTest`, `RealKeysTest`, `EraseTest` | **As strict.** Signatures change, helpers are shared, and cases are added. |
