@@ -2,7 +2,7 @@
 
 ## The problem
 
-Release 0.6 saves about 90,000 writes/s of `many-users.toml` on three nodes of two cores. The aim was 2.5 times that. **It is missed by far**: see [the result](#the-result).
+Release 0.6 saves about 90,000 writes/s of `many-users.toml` on three nodes of two cores. The aim was 2.5 times that. **It is missed by far**: see [the result](#the-result), and [the second round](#the-second-round).
 [Streams](streams.md) had taken the loop from 11 to 6.5 µs a write, which left the workers as the busier side, with 8.
 
 ## Method
@@ -158,6 +158,18 @@ Streams were on. Clusters side by side on the quiet machine differed by up to a 
 
 The first was a surprise, since flushes and merges are only 8% of the work. But a step kept the loop or a worker off its core for 3 to 4 ms, and every write needs all three nodes, so one node's step idled the others.
 Niceness 10 for that thread gave 10% too. But Java 17 cannot set it, a process without privileges cannot take it back when the store falls behind, and a yield can simply be left out. A period of 3 s can put some merging off into the next, so the lasting gain may be less. It was measured on Linux 7.3 only, and what a yield does differs among kernels.
+
+### Beside the release
+
+[The manual](../docs/performance.md#many-users) has the table. **The peak is 1.44 and 1.46 times the release's, which is no more than the first round's 1.38 to 1.52.** So the gain from giving way does not show from end to end.
+The runs were shorter, other changes have added work to each call, and clusters differ by more than that gain. Which of those explains it was not found. The cores are busier, at 1.80 of two where they were at 1.6 to 1.7.
+
+- JRaft took 44,697 writes/s at a p99 of 2 s, in a round in which the release took 88,902. Our own figure of that round was lost to a fault in the script. The other two are 2.9 and 3.7 times JRaft's, where the aim is 4. JRaft was not run at a p99 of 20 ms.
+- Aeron Cluster took 1,226,096 appends/s at a p99 of 7.6 ms. It keeps them in memory, with no partitions, reads or request ids.
+- Eight cores took 638,240 writes/s with inboxes of 2. That is about four times what two did in other rounds, where the aim is 3.6.
+- The runs with events and `KeyState` were cut off by a time limit, and have no figure. Ten minutes at twice the release's peak were not run, since that is beyond our peak.
+- With streams, one run at the peak refused 4,398 attempts as overloaded, and the shorter runs reconfigured 6 to 339 partitions with no fault. The release did neither. Neither was traced.
+- On a real fleet the one loop is still the limit: it ran for 71% of its time and waited for a core for 26%, while 18% of the cores idled. Nothing here mends that. Moving the sockets to a thread of their own was not tried.
 
 ### What did not work
 
