@@ -23,14 +23,15 @@ public final class Warmer {
 
   /** Warms the first so many. A few dozen at once is best. */
   public void warm(Warmable[] wholes, int count) {
-    readParts(wholes, count);
+    warmFirst(wholes, count, Integer.MAX_VALUE);
     for (; untilRelisting < count; untilRelisting += RELISTED_ONE_IN) {
       relist(wholes[untilRelisting]);
     }
     untilRelisting -= count;
   }
 
-  private void readParts(Warmable[] wholes, int count) {
+  /** The same for a step that needs only the first so many parts of each. */
+  public void warmFirst(Warmable[] wholes, int count, int parts) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
       sum += wholes[i].parts.length;
@@ -38,12 +39,12 @@ public final class Warmer {
     // A list takes up to three cache lines.
     for (int i = 0; i < count; i++) {
       Object[] all = wholes[i].parts;
-      int last = all.length - 1;
+      int last = Math.min(parts, all.length) - 1;
       sum += last < 0 ? 0 : read(all[last]) + read(all[last / 2]);
     }
     for (int i = 0; i < count; i++) {
       Object[] all = wholes[i].parts;
-      for (int part = all.length - 2; part >= 0; part--) {
+      for (int part = Math.min(parts, all.length) - 2; part >= 0; part--) {
         sum += read(all[part]);
       }
     }

@@ -6,6 +6,7 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.Encoder;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongFunction;
@@ -24,6 +25,7 @@ final class BatchWriter {
   /** A manifest is repeated after this many times its size, which confines damage. */
   private static final int MANIFEST_SPACING = 64;
 
+  private static final int HINTED_PARTITIONS = 64;
   private static final int KEPT_BUFFER_BYTES = 4 << 20;
   private static final int SPARE_BYTES = 64 << 10;
 
@@ -273,6 +275,8 @@ final class BatchWriter {
     List<LoggedPartition> served = new ArrayList<>(0);
     int[] changed = new int[changes.partitions.size()];
     for (int i = 0; i < changed.length; i++) {
+      log.walk.before(changes.partitions, i, LoggedPartition::warm);
+      log.walk.before(changes.partitions, i, LoggedPartition::warmForWriting);
       LoggedPartition partition = changes.partitions.get(i);
       boolean hadRoom = !isFull();
       partition.queued = false;
@@ -303,7 +307,10 @@ final class BatchWriter {
     if (log.epoch() > 0) {
       out.putByte(Batch.EPOCH).putVar(log.epoch());
     }
-    for (LoggedPartition partition : log.all()) {
+    List<LoggedPartition> all = log.all();
+    for (int i = 0; i < all.size(); i++) {
+      log.walk.before(all, i, LoggedPartition::warmShape);
+      LoggedPartition partition = all.get(i);
       if (partition.exists()) {
         putShape(partition);
         CommitPoints.put(partition, out);
@@ -336,16 +343,30 @@ final class BatchWriter {
     syncNanos += syncNanos == 0 ? took : (took - syncNanos) / 8;
     position = issuedPosition;
     log.proofs.onSynced(position);
-    changes.partitions.forEach(LoggedPartition::onWritten);
+    for (int i = 0; i < changes.partitions.size(); i++) {
+      log.walk.before(changes.partitions, i, LoggedPartition::warm);
+      changes.partitions.get(i).onWritten();
+    }
     for (Carry carry : changes.carries) {
       carry.partition.onCarried(carry.moved, carry.cuts);
     }
     // The disk works on the next batch while the listeners work on this one.
     flush();
-    changes.partitions.forEach(log::reportDurable);
+    reportDurable(changes.partitions);
     changes.whenDurable.forEach(Runnable::run);
     log.limitCache();
     confirmLater(CONFIRM_NANOS);
+  }
+
+  private void reportDurable(List<LoggedPartition> partitions) {
+    for (int from = 0; from < partitions.size(); from += HINTED_PARTITIONS) {
+      List<LoggedPartition> some =
+          partitions.subList(from, Math.min(partitions.size(), from + HINTED_PARTITIONS));
+      int[] numbers = new int[some.size()];
+      Arrays.setAll(numbers, i -> some.get(i).number);
+      log.listener.expectDurable(numbers);
+      some.forEach(log::reportDurable);
+    }
   }
 
   /** Puts a failed batch back in front of what has come since. */

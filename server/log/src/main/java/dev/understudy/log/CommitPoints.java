@@ -15,6 +15,7 @@ final class CommitPoints {
   private final Environment env;
   private final Runnable wantBatch;
   private List<LoggedPartition> moved = List.of();
+  private final PartitionWalk walk = new PartitionWalk();
   private boolean due;
   private long stores;
 
@@ -50,7 +51,9 @@ final class CommitPoints {
     if (due) {
       due = false;
       stores++;
-      for (LoggedPartition partition : moved) {
+      for (int i = 0; i < moved.size(); i++) {
+        walk.before(moved, i, LoggedPartition::warmPositions);
+        LoggedPartition partition = moved.get(i);
         partition.commitQueued = false;
         put(partition, out);
       }

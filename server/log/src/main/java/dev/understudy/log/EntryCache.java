@@ -1,6 +1,8 @@
 package dev.understudy.log;
 
 import dev.understudy.protocol.Entries;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The latest entries of one partition, in a ring of runs. */
@@ -25,6 +27,29 @@ final class EntryCache {
   /** The number of entries held, which end with the log's last. */
   long count() {
     return endIndex - firstIndex;
+  }
+
+  void listParts(List<Object> found) {
+    Collections.addAll(found, this, ring);
+  }
+
+  /** Reads its last field into the processor's cache. The caller must keep the sum. */
+  int warm() {
+    return ring[head];
+  }
+
+  /** The same for the oldest run. */
+  int warmOldest() {
+    return runs == 0 ? 0 : run(0).weightBytes();
+  }
+
+  /** The same for the newest run, and for its bytes if they are few. */
+  int warmNewest() {
+    if (runs == 0) {
+      return 0;
+    }
+    byte[] bytes = run(runs - 1).bytes();
+    return bytes[bytes.length / 3] + bytes[bytes.length / 3 * 2] + bytes[bytes.length - 1];
   }
 
   /** The run that holds an index. */

@@ -6,6 +6,7 @@ import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.LogSummary;
 import dev.understudy.protocol.wire.Encoder;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -183,6 +184,39 @@ final class LoggedPartition implements PartitionLog {
   @Override
   public @Nullable Entries cached(long index) {
     return cache == null ? null : cache.get(index);
+  }
+
+  @Override
+  public void listParts(List<Object> found) {
+    Collections.addAll(found, this, shape);
+    if (cache != null) {
+      cache.listParts(found);
+    }
+  }
+
+  @Override
+  public long warm() {
+    return number + retainedAfter + shape.warmEnd() + (cache == null ? 0 : cache.warm());
+  }
+
+  @Override
+  public int warmOldestCached() {
+    return cache == null ? 0 : cache.warmOldest();
+  }
+
+  /** The same for its commit point. */
+  long warmPositions() {
+    return number + committedIndex + shape.warmEnd();
+  }
+
+  /** The same for a manifest. */
+  long warmShape() {
+    return shape.warm() + note.length;
+  }
+
+  /** The same for what else {@link #writeChanges} needs. */
+  long warmForWriting() {
+    return (cache == null ? 0 : cache.warmNewest()) + (sections == null ? 0 : sections.warm());
   }
 
   @Override

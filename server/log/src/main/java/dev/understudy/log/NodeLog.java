@@ -134,6 +134,9 @@ public interface NodeLog {
 
   /** Hears from the log. */
   interface Listener {
+    /** A hint that {@link #onDurable} comes next for these partitions. */
+    default void expectDurable(int[] partitions) {}
+
     /** A sync made a change to this partition's log durable. */
     void onDurable(int partition);
 

@@ -53,6 +53,15 @@ public interface PartitionLog {
   /** The run that holds an entry, if that is in memory. Those not yet durable always are. */
   @Nullable Entries cached(long index);
 
+  /** Reads what appending and applying need into the cache. The caller must keep the sum. */
+  long warm();
+
+  /** The same for the entries that are most likely applied next. */
+  int warmOldestCached();
+
+  /** See {@link dev.understudy.env.Warmable#listParts}. */
+  void listParts(List<Object> found);
+
   /** Says that entries through this index need not stay in memory. */
   void uncacheThrough(long index);
 

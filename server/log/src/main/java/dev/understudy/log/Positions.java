@@ -32,6 +32,11 @@ final class Positions {
     return lastIndex;
   }
 
+  /** Reads all its fields into the processor's cache. The caller must keep the sum. */
+  long warmEnd() {
+    return baseIndex + lastTermIndex;
+  }
+
   boolean isUntouched() {
     return lastIndex == 0 && lastTerm == 0;
   }
@@ -108,6 +113,11 @@ final class Positions {
     lastIndex = other.lastIndex;
     lastTerm = other.lastTerm;
     lastTermIndex = other.lastTermIndex;
+  }
+
+  /** Reads what {@link #encodeThrough} needs into the cache. The caller must keep the sum. */
+  long warm() {
+    return runs.get(0).term();
   }
 
   /** Stores the part that ends with an index. */

@@ -42,6 +42,7 @@ public final class SharedLog implements NodeLog {
   final Trimmer trimmer;
   final Proofs proofs;
   final Sealer sealer;
+  final PartitionWalk walk = new PartitionWalk();
   final RunTable cachedRuns = new RunTable();
   final SparePages sparePages;
   Listener listener = new Deaf();

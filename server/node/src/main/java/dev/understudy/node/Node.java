@@ -575,6 +575,13 @@ public final class Node {
     }
 
     @Override
+    public void expectDurable(int[] partitions) {
+      if (replicas != null) {
+        replicas.readAhead.expectDurable(partitions);
+      }
+    }
+
+    @Override
     public void onDurable(int partition) {
       if (replicas != null) {
         replicas.onDurable(partition);

@@ -95,6 +95,14 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
   }
 
   @Override
+  public void listParts(List<Object> found) {
+    found.add(this);
+    if (live != null) {
+      live.listParts(found);
+    }
+  }
+
+  @Override
   public boolean isBusy() {
     return exists()
         && (awaitsRepair || foreignCall != null || stopsAtUnreadEntries() || live().isBusy());

@@ -33,6 +33,9 @@ public interface ReplicatedState {
     return appliedIndex();
   }
 
+  /** What the loop uses of it. See {@link dev.understudy.env.Warmable#listParts}. */
+  void listParts(List<Object> found);
+
   /** Whether to wait for {@link NodeState.Listener#onReady} before giving more work. */
   boolean isBusy();
 

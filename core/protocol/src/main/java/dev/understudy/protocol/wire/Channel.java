@@ -49,6 +49,9 @@ public final class Channel<M> {
     /** The other side's greeting was accepted. Comes before any message. */
     default void onOpen(Channel<M> channel, Hello hello) {}
 
+    /** A hint that these messages come next, so that what they need can be fetched together. */
+    default void expect(List<M> messages) {}
+
     void onMessage(Channel<M> channel, M message);
 
     /** A piece of a long frame has come. See {@link Channel#usePieces}. */
@@ -281,6 +284,9 @@ public final class Channel<M> {
     }
 
     private void deliver(List<M> messages) {
+      if (messages.size() > 2) {
+        handler.expect(messages);
+      }
       for (int i = 0; i < messages.size() && connection != null; i++) {
         M message = messages.get(i);
         if (switchboard.env.tracing()) {

@@ -80,6 +80,18 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
   }
 
   @Override
+  public void expect(List<CallMessage> messages) {
+    int[] partitions = new int[messages.size()];
+    int count = 0;
+    for (CallMessage message : messages) {
+      if (message instanceof Request request) {
+        partitions[count++] = request.partition();
+      }
+    }
+    calls.replicas.readAhead.expect(partitions, count);
+  }
+
+  @Override
   public void onMessage(Channel<CallMessage> from, CallMessage message) {
     if (message instanceof Request request) {
       onRequest(request);

@@ -32,6 +32,9 @@ enum NoPartitionState implements ReplicatedState {
   }
 
   @Override
+  public void listParts(List<Object> found) {}
+
+  @Override
   public boolean isBusy() {
     return false;
   }

@@ -8,6 +8,7 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Room;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -269,6 +270,11 @@ public final class Link implements Channel.Handler<PeerMessage> {
     links.endedPeers.onUp(this);
     links.goBetween.onUp(this);
     links.listener.onUp(this);
+  }
+
+  @Override
+  public void expect(List<PeerMessage> messages) {
+    links.listener.expect(messages);
   }
 
   @Override

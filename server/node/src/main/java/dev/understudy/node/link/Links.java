@@ -64,6 +64,9 @@ public final class Links {
     /** This node or a peer has changed its mind about who is late. */
     default void onLatePeers() {}
 
+    /** A hint that these messages come next. */
+    default void expect(List<PeerMessage> messages) {}
+
     void onMessage(Link link, PeerMessage.ToReplica message);
   }
 
@@ -264,6 +267,13 @@ public final class Links {
               channel.close();
             }
           });
+    }
+
+    @Override
+    public void expect(List<PeerMessage> messages) {
+      if (link != null) {
+        link.expect(messages);
+      }
     }
 
     @Override

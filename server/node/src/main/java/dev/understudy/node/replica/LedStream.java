@@ -10,6 +10,7 @@ import dev.understudy.state.ReplicatedState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -277,5 +278,18 @@ final class LedStream implements LedPartitions {
   @Override
   public boolean hasLightCaller() {
     return busy().anyMatch(each -> each.writes.hasLightCaller() || each.reads.hasLightCaller());
+  }
+
+  @Override
+  public void listPartsForAppending(List<Object> found) {
+    Collections.addAll(found, this, uncommitted);
+  }
+
+  @Override
+  public void listParts(List<Object> found) {}
+
+  @Override
+  public long warmOldest() {
+    return 0;
   }
 }

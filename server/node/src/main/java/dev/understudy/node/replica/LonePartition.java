@@ -3,6 +3,8 @@ package dev.understudy.node.replica;
 import dev.understudy.node.replica.protocol.Primary;
 import dev.understudy.node.replica.protocol.Replica;
 import dev.understudy.protocol.Entries;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** A partition that has the primary's log to itself, and so that log's indexes and opening. */
@@ -144,5 +146,22 @@ final class LonePartition extends LedPartition implements LedPartitions {
   @Override
   public boolean hasLightCaller() {
     return writes.hasLightCaller() || reads.hasLightCaller();
+  }
+
+  @Override
+  public void listPartsForAppending(List<Object> found) {
+    Collections.addAll(found, this, writes);
+  }
+
+  @Override
+  public void listParts(List<Object> found) {
+    found.add(allowance);
+    writes.listParts(found);
+    reads.listParts(found);
+  }
+
+  @Override
+  public long warmOldest() {
+    return writes.warmOldest();
   }
 }

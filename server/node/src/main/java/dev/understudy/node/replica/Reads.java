@@ -11,6 +11,8 @@ import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.service.call.DroppedResults;
 import dev.understudy.state.PartitionState;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,10 @@ final class Reads {
     primary = led.primary;
     waiting = led.node.takenReads.new Queue();
     running = led.node.takenReads.new Queue();
+  }
+
+  void listParts(List<Object> found) {
+    Collections.addAll(found, this, waiting, running);
   }
 
   boolean isEmpty() {

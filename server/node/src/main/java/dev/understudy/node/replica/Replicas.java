@@ -20,6 +20,7 @@ import dev.understudy.node.replica.membership.FailoverBacklog;
 import dev.understudy.node.replica.protocol.CatchUps;
 import dev.understudy.node.replica.protocol.Primary;
 import dev.understudy.node.replica.protocol.PrimaryPartitions;
+import dev.understudy.node.replica.protocol.ReadAhead;
 import dev.understudy.node.replica.protocol.Replica;
 import dev.understudy.node.replica.protocol.ReplicaHost;
 import dev.understudy.protocol.CallMessage;
@@ -57,6 +58,7 @@ public final class Replicas {
   /** The entries that wait for the end of the turn, in a list for each partition. */
   final Slots<List<Entry>> ran = new Slots<>();
 
+  public final ReadAhead readAhead;
   public final Counters counters;
 
   /** The version of a heap service's code that the managers have enabled, if it has versions. */
@@ -91,6 +93,7 @@ public final class Replicas {
     host =
         new ReplicaHost(
             parts, new HostOwner(), bootNanos, registeredVersion, provenBoots, onRouteChanged);
+    readAhead = host.readAhead;
     counters = new Counters(this);
   }
 

@@ -25,6 +25,7 @@ import dev.understudy.state.machine.Upgrade;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -125,6 +126,11 @@ public final class Writes {
     open = led.node.takenWrites.new Queue();
     works = led.node.startWorks(led);
     idWindowMillis = led.node.parts.state().idWindowMillis();
+  }
+
+  void listParts(List<Object> found) {
+    Collections.addAll(found, open, unnumbered, works);
+    Collections.addAll(found, works);
   }
 
   /** It finds what the term has left so far as it would that of earlier terms. */
@@ -454,6 +460,15 @@ public final class Writes {
         led.node.gauge().runs.add(waitNanos);
       }
     }
+  }
+
+  /** Reads what the next answer needs into the processor's cache. The caller must keep the sum. */
+  long warmOldest() {
+    if (open.isEmpty()) {
+      return 0;
+    }
+    Taken oldest = open.oldest();
+    return oldest.caller.deadlineNanos() + (oldest.result == null ? 0 : oldest.result.length);
   }
 
   /** When the oldest numbered write was taken, or 0 if there is none. */

@@ -18,6 +18,7 @@ import dev.understudy.state.rows.Changes;
 import dev.understudy.state.rows.Miss;
 import dev.understudy.state.work.Invocation;
 import dev.understudy.state.work.Track;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -145,6 +146,11 @@ public final class StoreCalls {
     held = shared.heldReads.new Queue();
     track.workerParts = this::listWorkerParts;
     track.releaseWithheld = () -> shared.stagedRuns.release(stagedPage);
+  }
+
+  /** See {@link dev.understudy.env.Warmable#listParts}. */
+  public void listLoopParts(List<Object> found) {
+    Collections.addAll(found, this, track, held);
   }
 
   private void listWorkerParts(List<Object> found) {

@@ -9,6 +9,7 @@ import dev.understudy.state.Stop;
 import dev.understudy.state.copy.Copies;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.snapshot.HeapImage;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,10 @@ public interface LiveState {
   long appliedIndex();
 
   boolean isBusy();
+
+  default void listParts(List<Object> found) {
+    found.add(this);
+  }
 
   default boolean isBehind() {
     return false;

@@ -16,6 +16,7 @@ import dev.understudy.state.work.Track;
 import dev.understudy.state.work.Turns;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +95,14 @@ final class MemoryState implements LiveState {
   @Override
   public long appliedIndex() {
     return appliedIndex;
+  }
+
+  @Override
+  public void listParts(List<Object> found) {
+    found.add(this);
+    if (calls != null) {
+      calls.listLoopParts(found);
+    }
   }
 
   @Override

@@ -236,6 +236,12 @@ public final class RunState implements ShardedState {
   }
 
   @Override
+  public void listParts(List<Object> found) {
+    found.add(this);
+    calls.listLoopParts(found);
+  }
+
+  @Override
   public boolean isBusy() {
     return awaited != null || worker.busy.holdsBack(onReady);
   }

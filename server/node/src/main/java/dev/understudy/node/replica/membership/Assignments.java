@@ -5,6 +5,7 @@ import dev.understudy.node.link.PeerMessage.Configure;
 import dev.understudy.node.replica.divergence.GivenUpGate;
 import dev.understudy.node.replica.protocol.Replica;
 import dev.understudy.node.replica.protocol.ReplicaHost;
+import dev.understudy.node.replica.protocol.ReplicaTable;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Era;
@@ -20,7 +21,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.IntConsumer;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which configurations count, and creates, moves on and deletes replicas by them. */
@@ -33,7 +33,7 @@ public final class Assignments {
   private final Member self;
   private final long registeredVersion;
   private final IntConsumer onRouteChanged;
-  private final Int2ObjectHashMap<Replica> byPartition = new Int2ObjectHashMap<>();
+  public final ReplicaTable byPartition = new ReplicaTable();
 
   /** The last word on partitions that have left, which keeps a stale primary from reviving them. */
   private final Map<Integer, Config> departed = new HashMap<>();

@@ -51,6 +51,7 @@ public final class FailoverBacklog {
   private static final long PAUSE_NANOS = 1_000_000;
   private static final int CALLS_PER_CONFIG = 4;
   private static final int STRETCH_ENTRIES = 16;
+  private static final int WARMED_TOGETHER = 64;
 
   /** An id may have any date. */
   private static final long OLDEST_MILLIS = 10_000;
@@ -87,6 +88,8 @@ public final class FailoverBacklog {
   }
 
   private interface Job {
+    int partition();
+
     default Rank rank(ReplicaHost node) {
       return Rank.BY_AGE;
     }
@@ -218,7 +221,9 @@ public final class FailoverBacklog {
       jobs.add(job);
       done += job.cost();
     }
-    jobs.forEach(job -> job.run(node));
+    for (int from = 0; from < jobs.size(); from += WARMED_TOGETHER) {
+      runWarm(jobs.subList(from, Math.min(jobs.size(), from + WARMED_TOGETHER)));
+    }
     boolean isBehind = done >= turnCalls;
     turnCalls += isBehind ? MORE_CALLS_PER_TURN : 0;
     isDue = !items.isEmpty();
@@ -232,6 +237,18 @@ public final class FailoverBacklog {
     Job job = items.remove().job;
     bytes -= job instanceof Call call ? weightOf(call.request) : 0;
     return job;
+  }
+
+  /** What was fetched into the processor's cache when the calls came has left it since. */
+  private void runWarm(List<Job> jobs) {
+    int[] partitions = new int[jobs.size()];
+    for (int i = 0; i < partitions.length; i++) {
+      partitions[i] = jobs.get(i).partition();
+    }
+    node.readAhead.expect(partitions, partitions.length);
+    for (Job job : jobs) {
+      job.run(node);
+    }
   }
 
   private record TakeConfig(int partition) implements Job {
@@ -254,6 +271,11 @@ public final class FailoverBacklog {
 
   private record Commit(Primary primary, long limit) implements Job {
     @Override
+    public int partition() {
+      return primary.replica.partition;
+    }
+
+    @Override
     public int cost() {
       return STRETCH_ENTRIES / 2;
     }
@@ -266,6 +288,11 @@ public final class FailoverBacklog {
   }
 
   private record Call(Caller caller, Request request) implements Job {
+    @Override
+    public int partition() {
+      return request.partition();
+    }
+
     @Override
     public Rank rank(ReplicaHost node) {
       return caller.isLight() ? Rank.LIGHT : Rank.BY_AGE;

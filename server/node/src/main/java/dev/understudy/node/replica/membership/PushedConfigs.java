@@ -34,6 +34,8 @@ public final class PushedConfigs {
 
   private static final long LEISURELY_STEP_NANOS = 5_000_000L;
 
+  private static final int WARMED_TOGETHER = 64;
+
   private final Environment env;
   private final ReplicaHost node;
   private final long registeredVersion;
@@ -97,7 +99,23 @@ public final class PushedConfigs {
   }
 
   private void queueAll(List<Config> configs) {
-    configs.forEach(config -> add(config, true));
+    for (int from = 0; from < configs.size(); from += WARMED_TOGETHER) {
+      queueWarm(configs.subList(from, Math.min(configs.size(), from + WARMED_TOGETHER)));
+    }
+  }
+
+  private void queueWarm(List<Config> configs) {
+    int[] ledHere = new int[configs.size()];
+    int count = 0;
+    for (Config config : configs) {
+      if (appointsThisNode(config)) {
+        ledHere[count++] = config.partition();
+      }
+    }
+    node.readAhead.expect(ledHere, count);
+    for (Config config : configs) {
+      add(config, true);
+    }
   }
 
   private void add(Config config, boolean queues) {

@@ -40,10 +40,15 @@ public final class Appends {
   private void endTurn() {
     isDue = false;
     while (!toCommit.isEmpty()) {
-      toCommit.remove().onCommitDue();
+      Primary[] primaries = takeSome(toCommit);
+      node.readAhead.warmForCommit(replicasOf(primaries), primaries.length);
+      for (Primary primary : primaries) {
+        primary.onCommitDue();
+      }
     }
     while (!toLog.isEmpty()) {
       Primary[] primaries = takeSome(toLog);
+      node.readAhead.warmForAppending(replicasOf(primaries), primaries.length);
       for (Primary primary : primaries) {
         primary.partitions.logRan();
       }
@@ -59,5 +64,13 @@ public final class Appends {
       primaries[i] = due.remove();
     }
     return primaries;
+  }
+
+  private static Replica[] replicasOf(Primary[] primaries) {
+    Replica[] replicas = new Replica[primaries.length];
+    for (int i = 0; i < primaries.length; i++) {
+      replicas[i] = primaries[i].replica;
+    }
+    return replicas;
   }
 }

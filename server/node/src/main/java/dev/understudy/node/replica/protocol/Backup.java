@@ -61,6 +61,11 @@ public final class Backup implements ReplicaRole {
     this.forEvidence = open.forEvidence();
   }
 
+  /** See {@link Replica#warmEnds}. */
+  int warmEnd() {
+    return ackedFitness.ordinal();
+  }
+
   void onMessage(PeerMessage.ToReplica message) {
     if (lacksRoomFor(message)) {
       // The primary attaches it again, and goes on from where this log ends.

@@ -8,6 +8,7 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Room;
 import dev.understudy.state.Growth;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,6 +28,22 @@ public final class Followers implements Iterable<Follower> {
   @Override
   public Iterator<Follower> iterator() {
     return Arrays.asList(all).iterator();
+  }
+
+  void listParts(List<Object> found) {
+    Collections.addAll(found, this, all);
+    Collections.addAll(found, all);
+    for (Follower follower : all) {
+      found.add(follower.member);
+    }
+  }
+
+  long warmEnds() {
+    long sum = 0;
+    for (Follower follower : all) {
+      sum += follower.ackedIndex() + follower.member.boot() + (follower.isLive() ? 1 : 0);
+    }
+    return sum;
   }
 
   @Nullable Follower on(Link link) {

@@ -6,6 +6,7 @@ import dev.understudy.node.link.PeerMessage;
 import dev.understudy.node.link.PeerMessage.Configure;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
+import java.util.List;
 
 /** Takes what happens on the links to the replicas that it concerns. */
 final class PeerRouter implements Links.Listener {
@@ -13,6 +14,11 @@ final class PeerRouter implements Links.Listener {
 
   PeerRouter(ReplicaHost node) {
     this.node = node;
+  }
+
+  @Override
+  public void expect(List<PeerMessage> messages) {
+    node.readAhead.expect(messages);
   }
 
   @Override

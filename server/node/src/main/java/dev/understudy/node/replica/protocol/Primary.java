@@ -21,6 +21,7 @@ import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Proposal.Kind;
 import dev.understudy.protocol.Standing;
 import dev.understudy.state.Stop;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -128,6 +129,11 @@ public final class Primary implements ReplicaRole {
     }
     replica.announce(Activity.FENCING);
     commitWait.onReconfigured();
+  }
+
+  void listParts(List<Object> found) {
+    Collections.addAll(found, commitWait, stoppedPrimaryHandover, grace, readRight, proposer, work);
+    partitions.listParts(found);
   }
 
   /** Whether the log is complete and new writes are logged. */

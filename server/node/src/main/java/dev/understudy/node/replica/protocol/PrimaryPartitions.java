@@ -1,5 +1,7 @@
 package dev.understudy.node.replica.protocol;
 
+import java.util.List;
+
 /**
  * The partitions whose entries a {@link Primary} orders in its term, with their calls. Every index
  * here is one of the primary's log.
@@ -45,4 +47,13 @@ public interface PrimaryPartitions {
   boolean awaitsTheTime();
 
   boolean hasLightCaller();
+
+  /** What appending needs. See {@link dev.understudy.env.Warmable#listParts}. */
+  void listPartsForAppending(List<Object> found);
+
+  /** The rest. */
+  void listParts(List<Object> found);
+
+  /** Reads what the next answer needs into the processor's cache. The caller must keep the sum. */
+  long warmOldest();
 }

@@ -1,5 +1,6 @@
 package dev.understudy.node.replica.protocol;
 
+import dev.understudy.env.Warmable;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.node.Timing;
 import dev.understudy.node.link.Link;
@@ -17,11 +18,18 @@ import dev.understudy.protocol.StoredConfig;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.state.ReplicatedState;
 import dev.understudy.state.machine.Position;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** This node's copy of one partition, and whichever role the configuration gives it. */
-public final class Replica {
+public final class Replica extends Warmable {
+  /** How many of the first parts an ack needs: the primary and a usual set of followers. */
+  static final int PARTS_FOR_AN_ACK = 5;
+
+  /** The same for appending, in either role. */
+  static final int PARTS_FOR_APPENDING = 10;
+
   public final ReplicaHost node;
   public final int partition;
   public final PartitionLog log;
@@ -65,6 +73,38 @@ public final class Replica {
     aligner = new LogAligner(this);
     applier = new Applier(this);
     commitIndex = Math.max(log.baseIndex(), state.exists() ? state.reachedIndex() : 0);
+  }
+
+  @Override
+  protected void listParts(List<Object> found) {
+    found.add(role);
+    if (role instanceof Primary primary) {
+      primary.followers.listParts(found);
+      primary.partitions.listPartsForAppending(found);
+    }
+    log.listParts(found);
+    found.add(config);
+    state.listParts(found);
+    found.add(applier);
+    if (role instanceof Primary primary) {
+      primary.listParts(found);
+    }
+  }
+
+  /** A larger part reaches into another cache line than its head's. The caller keeps the sum. */
+  long warmEnds() {
+    long sum = log.warm() + state.appliedIndex() + config.successor() + (config.alone() ? 1 : 0);
+    return sum + (role instanceof Primary primary ? primary.followers.warmEnds() : warmRole());
+  }
+
+  /** The same for a primary that appends. */
+  long warmEndsOfLog() {
+    return log.warm() + (role instanceof Primary primary ? primary.followers.ackedByAll() : 0);
+  }
+
+  /** The same for all that a sync usually needs. */
+  int warmRole() {
+    return partition + (role instanceof Backup backup ? backup.warmEnd() : 0);
   }
 
   public Config config() {
@@ -151,6 +191,7 @@ public final class Replica {
   }
 
   private void onConfigured(boolean newTerm) {
+    forgetParts();
     member = config.member(node.self.node()) != null;
     complete = config.isComplete(node.self.node());
     if (isNamed() && !node.divergences.holdsForgottenHistory(config)) {
@@ -320,6 +361,7 @@ public final class Replica {
   private void become(ReplicaRole next) {
     ReplicaRole ended = role;
     role = next;
+    forgetParts();
     if (ended instanceof Backup backup) {
       graceEndNanos = Math.max(graceEndNanos, backup.link.graceEndNanos());
       backup.withdraw();

@@ -44,6 +44,7 @@ public final class ReplicaHost {
   public final PushedConfigs pushedConfigs;
   public final FailoverBacklog failoverBacklog;
   public final Divergences divergences = new Divergences(this);
+  public final ReadAhead readAhead = new ReadAhead(this);
   public final Appends appends;
   public final WriteDelay writeDelay;
   public final WorkMeter work;
