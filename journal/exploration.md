@@ -100,3 +100,15 @@ The other two undone fixes were removed, and came back with stricter stories. Th
 | `deposed-leader-raises-an-alarm`, `late-planned-stop`, `restart-buries-the-manager` | Saved seeds |
 | `a-cut-that-spreads`, `client-retry-storm`, `one-accept-a-turn`, `raft-outdated-membership`, `removing-the-leading-manager`, `replacement-manager-never-ready` | Tests that we did not run again with the fix out |
 | `halting-process-stays-silent`, `watchers-depose-the-leader` | Benchmarks |
+
+## Open seeds of 494154ac1 and 4bbaec588
+
+All three have lone partitions, and none was traced. With the same file, 6f0844fc2 passes each, which may be its other timing.
+
+| Seed | Failure | What is known |
+|---|---|---|
+| 202703030623 | No commit for 15 s | `min_copies = 2`, and two copies of 30 MB cross links that lose 2%. That looks like the known wait for copies on lossy links. |
+| 202703031395 | A message has not arrived | It follows a flood of slow calls. With a load of 120 s in place of 26, the run passes. |
+| 202704031651 | A group has not got an event | Four keys have many events that keep failing. With a load of 90 s in place of 22, the run passes. |
+
+Two seeds with cold reads, 202704010787 and 202703022587, exceed the budget of 2 million events. With a larger one they end by themselves and pass.

@@ -228,7 +228,9 @@ With G come the bounds for each node that are listed under [An idle partition](#
 
 Each rule of the model gets a planted bug in E and F, and exploration draws regroupings with `recover`, rebuilds, restores, switches and upgrades.
 
-**What has gone:** `ReplicaTable`, and the loop's reading ahead of replicas and logs, about 600 lines. With the workers' own, which stays, that had gained lone partitions [12% at the peak](many-partitions.md). Its removal was not timed.
+**What can go once streams are the default:** `ReplicaTable`, and the loop's reading ahead of replicas and logs, about 600 lines. With the workers' own, that had gained lone partitions [12% at the peak](many-partitions.md).
+It was deleted, and put back when the default went off again. In alternating short runs of `many-users` with 150,000 users, lone partitions took 62,000, 69,000 and 81,000 writes/s without it, and 77,000, 75,000 and 142,000 with it.
+The host's speed changed meanwhile, so that shows no size. One run with it made 624 reconfigurations, and the other five none.
 
 **What can go once no cluster upgrades from release 0.6:** `FailoverBacklog`, `PushedConfigs`, `JoinTurns`, `Stagger`, the managers' cohorts, the likeness in `ConfigList` and `Config.alike`, the turns of `WaitingPrimaries`, and the crowds of `ReadTurns` and `CatchUpPacer`.
 They shorten waits, and a roll restarts every node while its thousands of partitions are still alone. `FailoverWarmUp` stays, since a first failover runs cold code with streams too.

@@ -21,8 +21,8 @@ class OpenSeedsTest {
   @Test
   @ExpectedToFail(value = "the archive stands still for 33 s", with = "the archive has stood still")
   void anArchiveKeepsUpOverLinksThatLoseTwoPacketsInFive() {
-    // About one timing in fifty shows it, so the search starts at one that did.
-    assertNeverShows("the archive has stood still", 2_100_044_841, 2_100_044_887, 100);
+    // About one timing in 300 shows it, so the search starts at one that did.
+    assertNeverShows("the archive has stood still", 2_100_044_841, 2_100_045_181, 600);
   }
 
   @Test
@@ -153,7 +153,7 @@ class OpenSeedsTest {
               if (!found.getValue().stream().allMatch(each -> each.contains(known))) {
                 throw new IllegalStateException("seed " + found);
               }
-              assertEquals(List.of(), found.getValue());
+              assertEquals(List.of(), found.getValue(), "timing " + found.getKey());
             });
   }
 
