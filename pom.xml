@@ -45,12 +45,11 @@
     <maven.compiler.release>17</maven.compiler.release>
     <maven.compiler.parameters>true</maven.compiler.parameters>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <!-- A module's tests run side by side in one JVM, so that they share its compiled code. -->
+    <skipTests>false</skipTests>
+    <!-- A module's tests run side by side in one JVM, so that they share its compiled code. Classes
+         that take a minute have @Order(0), so that none of them runs on alone at the end. -->
     <tests.perCore>1</tests.perCore>
     <tests.sideBySide>true</tests.sideBySide>
-    <!-- Pauses do not show in emulated time, so only the collector's throughput counts. Optimizing
-         costs more than it saves, the more so as all threads write to the same profiles. -->
-    <tests.emulating>-XX:+UseParallelGC -XX:+UseCondCardMark -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m</tests.emulating>
   </properties>
 
   <dependencyManagement>
@@ -112,6 +111,7 @@
               junit.jupiter.execution.parallel.mode.default = concurrent
               junit.jupiter.execution.parallel.config.executor-service = worker_thread_pool
               junit.jupiter.execution.parallel.config.dynamic.factor = ${tests.perCore}
+              junit.jupiter.testclass.order.default = org.junit.jupiter.api.ClassOrderer$OrderAnnotation
             </configurationParameters>
           </properties>
         </configuration>

@@ -9,7 +9,9 @@ One file for each design decision: the problem, the options tried with their num
 - [The baseline](baseline.md)
 - [Folders, the public API and typed events](layout.md)
 - [Names, packages and the converters](names-and-packages.md)
+- [Trying to make the core smaller](a-smaller-core.md)
 - [Figures of earlier builds](earlier-figures.md)
+- [Rates of the builds before release 0.7](rates-before-0.7.md)
 
 ## Recovery
 
@@ -141,6 +143,7 @@ One file for each design decision: the problem, the options tried with their num
 - [Thousands of busy partitions](many-partitions.md)
 - [Streams of partitions](streams.md)
 - [Regrouping streams](regrouping.md)
+- [Tuning streams](tuning-streams.md)
 - [Resting partitions, and the other costs that followed their number](resting-partitions.md)
 - [Messages, restores and clients among many partitions](bundles.md)
 - [What an almost idle node costs](idle-nodes.md)
@@ -198,6 +201,7 @@ One file for each design decision: the problem, the options tried with their num
 - [Runs of the audit and of the planted bugs](audit-runs.md)
 - [Exploring restores and switches](exploring-restores-and-switches.md)
 - [An independent check of 00cb3743](independent-check.md)
+- [An independent check of release 0.7](independent-check-of-0.7.md)
 - [Excuses cover only what earned them](narrow-excuses.md)
 - [Which bugs of `recover` exploration finds](planted-bugs-of-recover.md)
 - [Racks and zones on real processes](racks-and-zones-recorded.md)

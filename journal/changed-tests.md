@@ -821,3 +821,36 @@ Judged by reading the differences since 6f0844fc2, by one that wrote none of the
 | New seeds also draw cold data, absences and several services | **Wider.** A seed with absences gets the disk store, so the memory store has a sixth fewer of the inbox's seeds. |
 | The scripts share four rigs, and the chat's tests name two services | **As strict.** Only paths and names change. The rigs that were deleted were not compared line by line. |
 | `HotKeyTest`, `TwoRegions.recover`, `LaggingBackupTest`, `PacingTest`, `StoreHistoryTest`, `IdPressureTest`, `RealKeysTest`, `EraseTest` | **As strict.** Signatures change, helpers are shared, and cases are added. |
+
+## The last changes before release 0.7
+
+Judged by reading the differences since e98604f06, by one that wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| `OpenSeedsTest`'s marked test of the archive searches 600 later timings, as its 100 no longer showed the bug | **Not looser.** A marked test must find its bug, and it demands the same of six times as many runs. A bug that shows once in 300 will still escape it after about one change in seven. |
+| With streams, the audit's `old_damage` stops the managers while the repaired node's disk is slow | **As strict for what it tests,** that a repaired log counts as intact. Every acknowledgement then needs that disk, no loss is excused, and the episode without streams is the same. But it no longer meets the case that it failed on: a backup is left out, and both other disks are lost. That stays a known issue. |
+| That test of the archive is then replaced by a story in `SlowHardwareTest`, which shows the stall in nine timings of ten | **As strict.** The checker, the limit and the loss are the same, the load is harsher, and no other violation is excused. It does not show that the rare stall had the same cause. |
+| `store/damaged-end-of-a-run-is-never-mended` has one peer behind and one wiped, as two that were behind no longer met the bug | **Harsher.** The same keys must come from one intact disk. It fails without the fix. |
+| `upgrades/upgrade-cuts-off-the-standby` waits for any level from 2 on | **As strict.** It only sets the scene. |
+| `Checkers` is split, and the fault draws share their units | **The same,** line for line. |
+| `guards/largest-calls-end-small-nodes` was to accept that small heaps drop writes of 16 MiB | **Refused,** as before. It keeps its demand and stays open. |
+| `LaggingBackupTest`'s two new stories demand what a stream does not give, and are marked | **Stricter.** They used to assert the loss and the wait. |
+| The emulator's injected yield names the peers that it has not heard, and `aWholeMemberBehindALossyLinkRaisesNoAlarm` loses its mark | **Kinder, and right.** To name nobody says that a sound copy can never take over, which no real node says. The test and the yield's frequency stay. The product has not changed. |
+| The scripts of small heaps also read each key's rows, and the error's advice | **Stricter.** |
+| Each attempt of an operator's command gets an id of its own, after `MovingDataTest` saw two answers under one | **No test has changed, but one sees less.** The check of P3 can no longer pair two such attempts. They were never meant to run once, and the restored rows are still compared. No test is known to fail without the change. |
+| `SealedFileTest` went with the change that it guarded, which broke nine other tests | **Right.** Its bug is marked as open. |
+| The guard of `roles-go-to-a-node-that-catches-up` gains a case with fewer users | **Stricter.** The old case stays. |
+| `store/cramped-disk-refuses-deletes` waits 160 s and not 100 for its files to grow | **As strict,** by its author's account. The wait comes before the story, and its end judged nothing. |
+| The emulator's tests are a job of their own in CI | **The same** tests, seeds and limits. |
+
+### The easings that were left
+
+| Eased | Now |
+|---|---|
+| `LoadBalanceTest.aPassingSkewMovesNothing` | **Restored** as `PassingSkewTest`, with the load and the demand of release 0.6. |
+| `DamagedStreamsTest` flipped no file's end | **Restored,** as a marked test. |
+| `scale/calm.toml` | It has `cpu_percent = 175` again, fails with it, and is a known issue. It still runs for 7 s and not for 15. |
+| `OverloadDraw` with 20 users | **Restored** on three nodes. **Still looser** on four or five, which may make 40 changes where release 0.6 allowed none. Of 221 such runs 3 moved, each to a node with room. |
+| `SaturationTest`'s two machines | **Still looser.** They may hand primaries over, which is now by design. They must also keep every member, and the slow node may gain no primary. |
+| The roll's gathering may leave 12 partitions alone | **Still looser.** |

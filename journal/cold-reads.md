@@ -10,7 +10,7 @@ And a real fleet whose stores outgrew the page cache had a p99 of seconds, with 
 A drill must preload for each run, and keeps every message for its check. `checks/bench/stores/kept` fills a cluster once, restarts it for each run, and derives bodies from their numbers.
 Its check is weaker than a drill's: it covers the ids, order, bodies and gaps of every list, but counts only for their range.
 
-[The manual](../docs/performance.md#data-beyond-memory) has the rates. 31de97cf was filled on tmpfs at twice our speed and never caught up with its compactions: it wrote 108, 20 and 27 bytes for one. A settled RocksDB may beat its best run here.
+[The earlier figures](rates-before-0.7.md#data-beyond-memory) has the rates. 31de97cf was filled on tmpfs at twice our speed and never caught up with its compactions: it wrote 108, 20 and 27 bytes for one. A settled RocksDB may beat its best run here.
 
 In a profile at 5.8 GB the store took 39% of a node. An append's search for the oldest row took 11%, lists 7%, reading ahead 7%, applying 6%, and flushes and merges 6%. No one part is left that would give a tenth.
 

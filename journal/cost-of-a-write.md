@@ -2,7 +2,7 @@
 
 ## The problem
 
-Release 0.6 saves about 90,000 writes/s of `many-users.toml` on three nodes of two cores. The aim was 2.5 times that. **It is missed by far**: see [the result](#the-result), and [the second round](#the-second-round).
+Release 0.6 saves about 90,000 writes/s of `many-users.toml` on three nodes of two cores. The aim was 2.5 times that. **It is missed by far**: see [the result](#the-result), [the second round](#the-second-round), and [the third](#the-third-round).
 [Streams](streams.md) had taken the loop from 11 to 6.5 µs a write, which left the workers as the busier side, with 8.
 
 ## Method
@@ -161,7 +161,7 @@ Niceness 10 for that thread gave 10% too. But Java 17 cannot set it, a process w
 
 ### Beside the release
 
-[The manual](../docs/performance.md#many-users) has the table. **The peak is 1.44 and 1.46 times the release's, which is no more than the first round's 1.38 to 1.52.** So the gain from giving way does not show from end to end.
+[The earlier figures](rates-before-0.7.md#many-users) has the table. **The peak is 1.44 and 1.46 times the release's, which is no more than the first round's 1.38 to 1.52.** So the gain from giving way does not show from end to end.
 The runs were shorter, other changes have added work to each call, and clusters differ by more than that gain. Which of those explains it was not found. The cores are busier, at 1.80 of two where they were at 1.6 to 1.7.
 
 - JRaft took 44,697 writes/s at a p99 of 2 s, in a round in which the release took 88,902. Our own figure of that round was lost to a fault in the script. The other two are 2.9 and 3.7 times JRaft's, where the aim is 4. JRaft was not run at a p99 of 20 ms.
@@ -222,3 +222,77 @@ This is a profile of the quiet machine at 126,000 writes/s, before merges gave w
 | The primary applies with the partition's next call | 2% | Too small to measure here. |
 | Under 1 KB allocated | 3%: the collector takes 1 to 2% | The rows and results that a service's methods are given and return are a quarter of the 3.3 KB by themselves. |
 | Deleting the workers' prefetching | Not tried | It takes 15%, but those are misses that would otherwise not overlap. The loop's own is gone. |
+
+## The third round
+
+Streams were off, as by default. The question came from [a real fleet](where-the-time-goes.md#a-slice-with-two-builds), whose workers took a tenth more than release 0.6's with millions of small inboxes.
+**A write there now costs what it costs the release, and no less. `many-users.toml` gained nothing that we could measure.** That fleet's long waits were the controller's.
+
+### Millions of small inboxes
+
+These are 1 to 1.2 million inboxes of 7 messages with Zipf 0.7, in 225 partitions on three nodes of two cores. A heap of 768 MB gives caches of a third of the data, and the page cache has all of it.
+Shares are of a node's samples, with two clusters at once on the same busy cores. Each is from one profile, and the same build differed by up to half a point.
+
+| % of a node | Release 0.6 | Before | After |
+|---|---|---|---|
+| Calls | 21.9; 21.4 | 22.6; 21.0 | 19.3; 18.8 |
+| Of that, searching the runs' directories | 8.5; 8.5 | 8.4; 8.0 | 6.5; 6.0 |
+| Applying | 9.8; 9.9 | 10.9; 11.5 | 11.6; 12.2 |
+| Fetching into the processor's cache | 7.2; 6.8 | 7.6; 8.4 | 8.6; 8.7 |
+| The workers in all | 42.2; 41.8 | 44.5; 44.4 | 43.2; 43.2 |
+
+So the row cache's upkeep was the difference, and it saved no search. Nothing was compressed or parked, and flushes and merges took the same share in both builds.
+
+| Change | Gain by itself |
+|---|---|
+| The cache has a slot for each 128 bytes, where it had one for 512. A group's few known rows had taken the slots of directory blocks. | Searches from 8.0 to 6.5%. The slots take up to 6% of the cache's size, on the heap. |
+| A scan asks each pending write for its group before it layers them all. A few dozen writes together set nearly all of the 64 bits. | Layering took 1.0%, and left the profile. |
+| A flush reads memtables of up to 4 MB in order first, and not only those of 256 KB | From 7.4 to 6.8%, which is within the noise |
+| The estimate of dead rows takes a hundredth of a thread while there is space, and not a tenth. With 7,200 partitions. | From 0.8 to 0.1%, and up to a tenth of what a node allocates |
+| The loop reads a primary's sync times and a shard's health ahead. With 7,200 partitions. | [Sync times](slow-calls.md#the-times) took 1.3% and the question for a stop 1.2. Most of both moved into the read-ahead. |
+
+Both builds then ran side by side on a machine of their own, with every answer checked. Its host was busy: the 32 cores waited 314 to 813 s in all in a round of two minutes.
+
+| Three rounds | Release 0.6 | After |
+|---|---|---|
+| The peak, writes/s | 73,000; 111,098; 95,150 | 77,055; 119,014; 98,090 |
+| A node's µs for a write then | 16.8; 13.7; 13.8 | 16.5; 14.1; 14.5 |
+| The same at 60,000 writes/s | 19.9; 22.5; 19.5 | 19.8; 19.2; 18.5 |
+| The longest wait at that rate, ms | 85; 31; 52 | 115; 32; 66 |
+
+At its second peak this build refused 7,834 attempts as overloaded, and the release none. That was not traced.
+
+### Many users
+
+Four clusters ran side by side for six rounds, with inboxes of 10, for 15 s after 20 s. The rate with all of the changes above was 0.94 to 1.06 times that without, and **1.01 in the mean**.
+
+| Also tried | Result |
+|---|---|
+| G1 leaves more cards for its pause (`G1RSetUpdatingPauseTimePercent=30`) | Its refinement, 2.6% of a node, nearly goes. The rate was 1.00 times, and 1.7 times as many pauses took over 10 ms. |
+| That, and a young generation of 256 MB | 1.01 times, and the median pause went from 6 to 9 ms. |
+| The JVM's own inlining, once more | No less for a write, in four periods on the same cores |
+| The loop pinned to one core and the other threads to the other; or those in `SCHED_BATCH` | 9% and 5%, in eight periods each that ranged from 99,000 to 169,000 writes/s. Java 17 has no call for either. |
+| No row cache | The same rate with 400,000 inboxes: 1.05, 1.00 and 0.97 times. With 3,000 inboxes of 1,000 it was 0.96, 0.97 and 1.06 times, and in one round the workers took 8% more. With millions they took 4% less. It stays. |
+
+**A wrong guess:** that the slots explained the fleet's tenth. They were a point and a half of a node.
+**A wrong measure:** `write-cost` summed a node's threads, and so lost a worker's time whenever a slow call had had that thread replaced. It now asks the process. Earlier figures of a write's cost on busy machines may be too low, for every build.
+
+### Nodes of one core reach their pace later
+
+Six nodes of one core, with 120,000 inboxes in 450 partitions and 4,200 calls in flight, had peaked 15 to 25% under the release after 22 s. We ran that for 45 s, with three clusters side by side on a quiet machine. Only the first round's host was a little busy.
+
+| Four rounds, in thousands of writes/s | Release 0.6 | This build | Times |
+|---|---|---|---|
+| From 35 to 45 s | 126; 169; 163; 160 | 113; 171; 139; 147 | 0.90; 1.01; 0.85; 0.92 |
+| The last 5 s of those | 129; 164; 160; 163 | 121; 166; 152; 161 | 0.94; 1.01; 0.95; 0.99 |
+
+Both builds climb for 20 s, fall by a quarter or more, and climb again, and this one climbs more slowly. We take the fall for the first flushes, after which calls run code that is not yet compiled, and the slower climb for more such code on a core that the compiler shares. **That is not proven, and not mended.** The compiler still took 6 to 14% of the core in both, and no run was long enough to show the steady rate.
+The third cluster tried one switch in each round. It took 0.96 times this build's rate without the beat, 0.91 if merges did not give way, 0.98 with a young generation of 64 MB, and 1.06 without the row cache. Each is within the noise.
+
+### What stands in the way
+
+With lone partitions the loop is the busier side, at 48% of a node against the workers' 33. A quarter of its time is reading cold partitions ahead, and no step of the rest takes a tenth. Even the loop idles for a sixth of the time, since [calls move in lumps](idle-at-the-peak.md).
+2% of the samples are outside optimized code. Allocation is flat too: its largest source, a call's result, is 7.5% of it.
+
+With a message from each append, G1's refinement takes 11% of a node. Part of that may come from the check, which follows every log. An event adds a second group to each write, which nothing reads ahead. Neither was changed.
+Nor were [the cold page and compression](cold-keys.md#what-stands-in-the-way). Compressing chat once takes about half of its 9.4%, by [its price](large-nodes.md), and a quicker method does not halve it.

@@ -1,6 +1,6 @@
 # Figures of earlier builds
 
-These measurements stood in the manual. Most are of code that has since been replaced, above all of the disk store on RocksDB, and the rest are single runs on a busy machine. They are kept for comparison. The method is that of [Performance](../docs/performance.md#method) unless a section gives another.
+These measurements stood in the manual. Most are of code that has since been replaced, above all of the disk store on RocksDB, and the rest are single runs on a busy machine. They are kept for comparison. The method is that of [Performance](rates-before-0.7.md#method) unless a section gives another.
 
 ## Many users, beside JRaft and Cassandra
 

@@ -101,14 +101,56 @@ The other two undone fixes were removed, and came back with stricter stories. Th
 | `a-cut-that-spreads`, `client-retry-storm`, `one-accept-a-turn`, `raft-outdated-membership`, `removing-the-leading-manager`, `replacement-manager-never-ready` | Tests that we did not run again with the fix out |
 | `halting-process-stays-silent`, `watchers-depose-the-leader` | Benchmarks |
 
-## Open seeds of 494154ac1 and 4bbaec588
+## The seeds that were left open
 
-All three have lone partitions, and none was traced. With the same file, 6f0844fc2 passes each, which may be its other timing.
+These failed on 494154ac1, 4bbaec588 or e98604f06. We had guessed at their causes from whether they pass with a longer load. For the consumers' seed that guess was wrong, and hid a bug.
 
-| Seed | Failure | What is known |
-|---|---|---|
-| 202703030623 | No commit for 15 s | `min_copies = 2`, and two copies of 30 MB cross links that lose 2%. That looks like the known wait for copies on lossy links. |
-| 202703031395 | A message has not arrived | It follows a flood of slow calls. With a load of 120 s in place of 26, the run passes. |
-| 202704031651 | A group has not got an event | Four keys have many events that keep failing. With a load of 90 s in place of 22, the run passes. |
+| Seed | Failure | Cause | Now |
+|---|---|---|---|
+| 202704031651 | A group has not got an event | A consumer [kept a key for good](bugs/handler-keeps-a-key-for-good.md) after a failover. | Fixed |
+| 202703030623 | No commit for 15 s | `min_copies = 2`, and three copies of 30 MB cross a link that loses 4%. | [Faster](bugs/urgent-copies-idle-on-short-lossy-paths.md), but still at the limit |
+| 202703031395 | A message has not arrived | All messages go to eight keys. One node holds the five busiest partitions, which apply some 5,300 entries each at 2 ms a call, and it is the only busy node from 40 s on. Nothing stands still: each of them applies about 100 a second to the end. | A known issue |
+| 202706000124 | No commit for 15 s | `min_copies = 2`, and the only stand-in takes 200 ms for a sync. Its copy of 30 MB moves 1 MB/s, block by block. It passed while [a node's notes](bugs/syncs-queued-on-slow-disks.md) were off the same lane. | A known issue |
+| 6000096 | An overload | It passes on e98604f06, where it draws the disk store. | Not traced |
+| 181638148079, 181638149378 | A request waits over 15 s | They write 750 and 375 KB/s to links that [carry less](slow-hardware.md#lost-packets). | They still fail |
 
-Two seeds with cold reads, 202704010787 and 202703022587, exceed the budget of 2 million events. With a larger one they end by themselves and pass.
+The marked test of an archive behind a lossy link searched 600 timings of a drawn scenario for one that stalls. A story has replaced it that overloads the archive's connection, and stalls in 9 timings of 10. We have not shown that the drawn scenario's rare stall has the same cause.
+
+### Runs that exceed the budget of events
+
+Seeds 202704010787, 202703022587, 202707000903 and 202707001245 need more than 2 million events. Each draws 250 requests a second, messages with timers and events, cold reads, and segments and checkpoints of 2 KB. We counted the events by the task that they run, and found no loop: the first two take 40,000 to 60,000 in every second of their load.
+
+The fourth, without its faults and with 3 s of load, shows where they come from. Its 436 writes lead to about 9,000 calls, since the test's services answer messages with further messages and timers.
+
+| | Events |
+|---|---|
+| As drawn | 737,000 |
+| Without cold reads | 480,000 |
+| With segments and checkpoints of 32 KB | 502,000 |
+
+A sixth of the second seed's events are the log's review, which visits one partition in a turn where segments are tiny, on purpose. So these runs are large, and the system does no needless work that we could find. The budget and the draw are unchanged, and such a seed counts as failed.
+
+## The last build
+
+Each row has seeds that were never run before. None lost a write without an operator's consent, or gave a wrong answer.
+
+| Build | Seeds | P4 on lossy links | P4 on slow disks | Budget of events | Needless moves | Others |
+|---|---|---|---|---|---|---|
+| e98604f06 | 2,000 | 1 | 1 | 2 | 0 | 0 |
+| cde66983c | 2,000 | 1 | 0 | 0 | 0 | 0 |
+| 2a41bd5e7 | 2,000 | 1 | 1 | 0 | 0 | 0 |
+| 39fb0dd67 | 942 | 1 | 0 | 0 | 0 | 2 |
+| 6b261f5c2 | 17,443 | 18 | 5 | 2 | 39 | 3 |
+
+We had aimed at 30,000 on the last, and ran out of time. Its needless moves were [fixed afterwards](bugs/messages-made-a-node-shed.md), and no new seeds have run on that fix.
+
+**The rate of P4 on slow hardware has not fallen.** It is 1.3 in 1,000, where earlier builds had 1.1 to 1.4, and e98604f06 had 0.9 in [a sample of 9,585](slow-hardware.md#what-fails-in-exploration). We sorted the last build's 23 by their lasting fault, and traced none of them.
+
+| Other failures | What is known |
+|---|---|
+| 202708016216 | [Repeats for a dead partition](bugs/repeats-for-a-dead-partition-fill-a-link.md) fill a client's link. |
+| 202708020466 | The group has not heard that events were taken back. Every node and manager had been wiped, and the rebuilt cluster ends at feature level 1, with a node and a manager down. It refuses the consumer, which gets no events either. We have not confirmed that the absent machines are why. |
+| 202707006573, 202708021828 | An alarm says that a timer or message is put off, and no fault that the checkers know explains it. The first has an outbox of 2 KB beside stalled stores, so the alarm may be true. Neither is traced. |
+| 202707006197 | A message has not arrived after an overload, like 202703031395. Not traced. |
+
+Seed 202708017079 took over ten minutes. After a long outage the history check searches many keys in vain, before the servers' order explains each. With that order tried first, it passes in 20 s.

@@ -63,4 +63,4 @@ On a quiet machine 4c793c4e used 1.68 to 1.75 cores. Its gain in the rate is too
 
 ## Eight cores
 
-Nodes of eight cores have four loops and eight workers, and use 7.1 cores. A write costs them 15.6 µs, about what it costs a node of two, and with more threads fewer cores wait. [The manual](../docs/performance.md#many-users) has the rates.
+Nodes of eight cores have four loops and eight workers, and use 7.1 cores. A write costs them 15.6 µs, about what it costs a node of two, and with more threads fewer cores wait. [The earlier figures](rates-before-0.7.md#many-users) has the rates.

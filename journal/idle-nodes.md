@@ -33,6 +33,9 @@ By this cost, 240 machines would not carry 500,000 writes/s, so the real 4,000 w
 | fdcf8abf1 | 400 | 2,000 | 1.25 | 0.40 s | |
 | 1e653c375 | 4,000 | 3,500 | 1.4, with the leader full | 0.60 s | **4.0 s**, and learners waited over 15 s to be taken back |
 | b563bef26 | 4,000 | About 2,000 | 1.0 | 0.57 s | 0.73 s |
+| 590833f72, with `cpu_percent = 175` again | 4,000 | 30,077 in all | 2 to 3 | **4.2 s** | **13.9 s**, 6,369 calls unanswered, and P4 broken |
+
+The second and third rows had lost the scenario's `cpu_percent = 175`. With it back, the scenario fails. That was not traced, and the same build was not run without it, so a regression is not ruled out. Its 40 clients were also full.
 
 Nearly each pause has a backup left out and taken back, at about twelve messages to and from the leader. That grows with the fleet, and a real failure then queues behind it.
 Since d9b07feef the fleet's nodes [share a budget](leaving-backups-out.md) for changes that a single pause causes, and the last row broke no promise. Its 7 s still include the start, when every node has its share unspent.

@@ -147,7 +147,7 @@ JRaft's peak needs huge batches, so at that share it is slow even without noise.
 ## What stands in the way
 
 1. **A stopped primary costs about 150 ms and a backlog,** and that is most of the p99 under noise. Finding it sooner would depose healthy nodes at their peak, whose acks take up to 95 ms.
-2. **A member that is left out is no third copy.** If the other two disks are lost meanwhile, so are the writes that it lacks, and if both are cut off it cannot take over. The audit has met both.
+2. **A member that is left out is no third copy.** If the other two disks are lost meanwhile, so are the writes that it lacks, and if both are cut off it cannot take over. The audit met the first, and [the promises](../docs/promises.md#when-a-member-is-left-out) state both. Its long wait was [a bug](bugs/small-side-left-a-backup-out.md).
 3. **A returning zone is whole only after 16 to 22 s,** and the longest waits of `zone+noise` fall after its return.
 4. **A slow disk is found only by a node that leads a stream with it,** and a sync of 20 ms on the emulator's busy nodes is at the rule's margin. Loss of 1% is found slowly on links with few frames.
 5. **Emulated `pauses` is worse than with the first rule:** a p99 of 118 to 132 ms, where it was 84. Those nodes' acks are slow anyway, so a short pause counts for little, and the habit lapses.

@@ -17,4 +17,4 @@ The peer's state may be shelved, and behind. It only needs every entry that the 
 
 ## Limits and cost
 
-Rows that no replica can read stay lost, and the partition then gives no copy. Nothing is mended if a run's root is lost, if over 256 blocks are bad, or if no one peer has all the holes. The rewrite needs room for those runs once more. `store-list` has a byte or two more for each run, which earlier releases pass over. Their runs count as reaching their state's position.
+Rows that no replica can read stay lost, and the partition then gives no copy. A [lost root](bugs/damaged-root-is-never-mended.md) makes a hole of its whole piece. Nothing is mended if over 256 blocks are bad, or if no one peer has all the holes. The rewrite needs room for those runs once more. `store-list` has a byte or two more for each run, which earlier releases pass over. Their runs count as reaching their state's position.

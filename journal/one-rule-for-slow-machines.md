@@ -321,3 +321,77 @@ The nine dense nodes' kill and power loss were not run.
 ### Two seeds
 
 202701354999 was an even overload that made 32 changes. 202701351296 had three streams on four nodes, and settled after 1.022 s where 1 is allowed. Both pass now with no move, but their runs on the older build were not traced.
+
+## The queue in the clients
+
+### The problem
+
+Nearly all the figures above were taken with streams, which stay off. With lone partitions, `zone+noise` on six real nodes gave 942 / 1,624 ms, and a zone's loss at 90% of the peak 2.8 s. On 18 machines such waits were 11 to 20 s, where release 0.6 had 3 to 6.
+
+A trace showed a node that was 100% busy for six seconds and gave away one or two primaries a second, beside peers at 50 to 70%. It saw a queue of 100 to 200 ms while its callers waited 1.6 s. [The bug's file](bugs/queue-in-the-clients-was-not-seen.md) has the three causes.
+
+### Options
+
+| Signal of a queue in the clients | Verdict |
+|---|---|
+| The node limits its clients' shares | Not built. A client's own window holds calls back first, at a queue of about 80 ms, and it says nothing of the length. |
+| Clients tell their queue | Not built. It needs a new field, which older clients would not send. |
+| **The age of a write when it comes,** by its id's date | Chosen. Clients date ids by the cluster's time. Their error was up to 50 ms, so the age at which writes come while the node has no queue is subtracted. |
+
+### What each change gave
+
+The real runs are single ones of `zone` on six nodes of one core, on a busy host. The emulated ones are the two stories of the bug's file.
+
+| Change | Without it | With it |
+|---|---|---|
+| The age counts, and a stop is no partition's work (timed together) | Real, at 219,000 calls/s: 2,814 ms | 930 ms |
+| The age alone | Emulated: no move in 8 s, and 3.1 to 3.3 s by then | 1.2 to 1.6 s, and then 0.25 |
+| Chance explains at most 150 ms | Emulated, peers at 70%: 0.4 to 1.2 s, for 2 to 10 s | 0.4 to 0.7 s, for 2 s |
+| A peer with a short queue is tried, however busy, once 300 ms stand in the clients | Emulated, loops at 95%: one seed of two never moved | Both do |
+| A node that is never idle begins to shed | Emulated, flat out: it began after up to 6 s, in 30 seeds | After at most 2.8 s, in 20 |
+| Partitions with a fifth of the mean work stay | A drawn overload of 20 keys made 40 changes | 4 |
+
+### What failed
+
+| Tried | What showed |
+|---|---|
+| **Pacing by the length of that queue** | It looked good in one run, and then did harm. In a general overload a node went from 116 primaries to 39, 225 and 7, since each move takes its backlog along. Writes waited 8.9 s, against 6.3 s beside it with shedding turned off. On an otherwise idle machine it waited 0.5 to 3.3 s, where release 0.6 waited 0.4 to 0.6. The pace now follows the queue's growth, a falling queue moves nothing, and a tried peer gets a tenth at a time. The same pair then waited 3.0 and 3.0 s. |
+| Counting ages whenever the node's own queue is 10 ms | Not kept: a slow backup fills its peers' windows too, and real nodes always have such a queue. It takes 40 ms. |
+| Capping chance beside any peer | As an even overload ended, the last node to drain gave one primary away. A peer must have been under 90% busy for about a second. With 95%, one of 500 drawn overloads still did so. |
+| Letting every node that is never idle shed | A flood of one key moved the other streams off its node. Such a node is exempt. |
+
+### Near the peak, against release 0.6
+
+Six nodes lose a zone for 10 s, at 90% of each build's own peak. The two ran side by side on an idle machine, with every answer checked, before the rules for peers and nodes that are never idle.
+
+| Seeds 1, 2 and 3 | Peak, thousands of calls/s | p99 / longest wait, ms | Handovers |
+|---|---|---|---|
+| Release 0.6 | 190; 187; 238 | 127 / 250; 311 / 559; 272 / 460 | None |
+| This rule | 158; 175; 180 | 104 / 199; 365 / 514; 444 / 677 | 0; 124; 3 |
+
+So the rule does no harm there, and no good either. That build's peak was lower, so it also carried less.
+
+### Where it stands, with default settings
+
+[The manual](../docs/faults.md#busy-and-noisy-nodes) has the rows that ran on an idle machine. There the rule is level with release 0.6, since no survivor stayed overloaded. These ran once each on six nodes on a busy host, with every answer checked, before the last rules. The cells are p99 / longest wait in ms.
+
+| Case | Figure | Aim | What the trace showed |
+|---|---|---|---|
+| `roll`, through two nodes | **54** / 162 | 30 / 200 | A node joins while its one core is still full, and its first primaries meet cold code. |
+| `even`; `hot`; `costly`, p99 | 15; 14; **110** | Twice `even` | The costly keys' nodes had bursts, and seldom a standing queue. |
+| `three-power-loss` | **1,254** | 500 | Feeding the returning node overloaded both survivors. |
+| `three-restart+power-loss` | **2,938** | 500 | The restarted node led 330 of 7,200, so as a successor it got few. The other then led 6,300. |
+
+Another shape of the noise, another skew and the cases of slow syncs, loss and pauses were not run again.
+
+**Equal nodes at their peak.** `many-users.toml` ran twelve times, with a preload of 3 and 32 s of load. No node shed after its first 17 s. But around the preload, ten runs had a cold node whose calls waited 0.2 to 1 s, and it shed. In six it took its primaries back after counting had begun, which made 374 to 2,162 reconfigurations and failed the scenario. Seeing the clients' queue has probably made that more frequent, since a preload keeps one.
+
+### The mechanisms that stay
+
+The rule moves primaries, and so replaced all that relieved a slow primary. It cannot help with a slow *backup*, for which a write waits whoever leads. Leaving backups out does, but only with streams.
+
+| Mechanism | Why it stays |
+|---|---|
+| `CongestionLimit`, `NarrowPeer` | They find a member behind a narrow link. Its processor is idle and its calls do not queue. |
+| `OverloadedMachines` | It sets aside a machine that is too slow even as a backup, tries it again, and has it replaced. |
+| `StrainGauge` | It measures that, and the busy share and backlog by which the rule goes. Its count of time behind as a primary is also what the managers of release 0.6 relieve by, while the nodes are rolled first. |

@@ -61,5 +61,5 @@ The memory store's median is 7% lower. On disk each build's slowest run had a bu
 
 ## Beside the store of runs
 
-[The manual](../docs/performance.md#beside-other-systems) has the three rounds. The peers were measured for 20 s, JRaft after 30 s of warm-up and Cassandra after 45. Cassandra still rose from 7,000 to 11,500 writes/s in those 20 s, so a longer warm-up would give it a tenth more.
+[The earlier figures](rates-before-0.7.md#beside-other-systems) has the three rounds. The peers were measured for 20 s, JRaft after 30 s of warm-up and Cassandra after 45. Cassandra still rose from 7,000 to 11,500 writes/s in those 20 s, so a longer warm-up would give it a tenth more.
 JRaft's peak is the mean of its seconds, since the record of its p99 was cut off. The memory store's drills were marked as failed: their p99 was over the scenario's limit of 20 ms, and their full reports were not kept.

@@ -30,3 +30,15 @@ No check was dropped. On few cores the jobs run in turn, as before.
 
 **A second pass,** after the tests had grown. Long searches share out their seeds, the emulator's tests skip the optimizing compiler, and the longest tests on real processes start first. No figure was kept for each change by itself.
 Together, `.ci/run` took 840 s and 781 s, of which the tests took 801 s and 738 s. Both runs shared the 32 cores with other work, at load averages of 65 to 125. There is no figure for a quiet machine.
+
+**A third pass,** when `.ci/run` took 1,203 and 1,305 s. Maven runs the modules' tests as a chain: the lower modules, then `simulation`, then `cli`. On a busy machine `simulation` had used 9,600 s of processor time after 123 of its 200 classes. One class runs an overload with 150 timings, and took 29% of all its tests' time. The seven largest searches took 80%.
+
+| Change | By itself |
+|---|---|
+| `simulation` is the job `stories`, at `nice` 5. Its tests have no real time limits, so they can use what the real processes leave. | It leaves the chain. At `nice` 10, on a machine that other work kept at a load of 160, it got only 1.4 cores. |
+| Its JVM has the optimizing compiler again. The second pass's choice was right for a far smaller suite. | A run of that overload takes 13 to 16 s of processor time, where it took 23 to 28. The first two runs take 85 s, against 54. |
+| Classes with `@Order(0)` start first in every module. | Not measured. The longest share of one search takes minutes, and could have started last. |
+
+No test, seed or limit changed. `mvn -B verify` still runs them all. The first whole run took 1,678 s, beside other work at load averages of up to 160, and with `stories` starved for its first 12 minutes. It used 19,600 s of processor time in all, which is 610 s of 32 cores.
+
+On an empty local repository, modules that compiled side by side raced for Error Prone's jars and left five empty. The lint job now lets one module fetch them first.

@@ -84,7 +84,19 @@ The two runs of `checks/audit/regroup` above are from before placement weighed s
 - In `old_damage`, one member has syncs of 50 ms and the other two lose their disks. The slow one had been left out, so a delivery that watchers had seen was lost. `recover` warned of that, and the readers were told.
 - In `lasting_misled_leader`, two streams waited 17.5 s, until the cut ended. Backups had been left out all the while, so probably both of their members were beyond it.
 
-Both episodes take a whole cluster to keep three members until it is hurt. P1 and P4 speak only of the current members, but leaving a backup out does cost one fault's tolerance while it lasts. That must be decided before streams become the default.
+Both were then reproduced and traced.
+
+- **The loss is inherent in two copies.** Two of three episodes lost writes, and the five that could be dated were acknowledged within the slow disk's last sync of 50 ms. Stories show that `recover` keeps all that a left-out backup has synced. [The promises](../docs/promises.md#when-a-member-is-left-out) now say so, and two marked tests show it.
+  **The episode was changed:** with streams it stops the managers for those 0.3 s, so that the slow node stays a member. The audit therefore no longer meets that case on purpose.
+- **The wait was [a bug](bugs/small-side-left-a-backup-out.md),** and not a needless leaving out. `lasting_misled_leader_by_steps` had it too.
+
+| Later runs, on starved cores | Episodes | Calls | Longest wait | Result |
+|---|---|---|---|---|
+| The same command, with that bug fixed | 41 | 469,000 | 7.0 s | Clean |
+| The episodes that 25 minutes had not reached, with a new check of erasures | 35 | 366,000 | 12.8 s, with syncs of 0.8 s | **Five writes [came back after an erasure](bugs/erasure-dated-by-a-slow-primary.md).** Nothing else. |
+| The same command, with that fixed too | 42 | 465,000 | 9.2 s | Clean |
+
+The other 34 episodes were not run again after the last fix, and no run was on the very last build. The gate of 100,000 clean seeds is not met either, so streams stay off by default.
 
 ## What failed
 
@@ -100,7 +112,6 @@ None was in the model's rules. It takes the log and the store's list as one disk
 
 1. A stream that lacks a member is not divided. So a partition that is damaged on the *last* member keeps the others of its stream on one copy, though they are served. The model regroups only whole streams, and a copy without that partition would need a stored mark that it is lost and not empty.
 2. If a shared run loses its root, and parity cannot restore it, all partitions of its shard are damaged on that node.
-3. An ended log's object stays on the heap until the node restarts.
-4. Four of the model's rules have no planted bug: `END_IN_OWN_TERM`, `STORE_ALL_CHILDREN`, `NOTHING_BESIDE_BASE` and `RECOVER_KEEPS_PARTITIONS`.
-5. Real growth has been timed only with little data, and on one machine.
-6. Exploration draws no regrouping beside an overload, whose seeds expect no reconfiguration. When it did, two of them took 4 and 16 s to settle.
+3. Four of the model's rules have no planted bug: `END_IN_OWN_TERM`, `STORE_ALL_CHILDREN`, `NOTHING_BESIDE_BASE` and `RECOVER_KEEPS_PARTITIONS`.
+4. Real growth has been timed only with little data, and on one machine.
+5. Exploration draws no regrouping beside an overload, whose seeds expect no reconfiguration. When it did, two of them took 4 and 16 s to settle.

@@ -17,6 +17,10 @@ So a primary notes each acknowledgement until its entries are committed, in one 
 
 The log is bounded by a ration, and not by sampling: a stall's first call to end is its cause, and those behind it only say "queued".
 
+**What it costs** was read from one node's samples in async-profiler, at the peak of `many-users.toml` with shorter inboxes. The aim is under 1%.
+Sync times, the call's scope, the meters by method and the stamps took 1.6%. Of that 1.3 was `SyncTimes`, whose array had left the processor's cache by each ack. Read ahead with the primary's other parts, all of it takes 0.8%.
+Each is one profile, the first on a busier machine. The second leaves out the two more objects that the read-ahead now fetches, and both leave out readings of the clock that the balancer needs anyway.
+
 ## A service's lines
 
 | Option | Against |

@@ -16,6 +16,20 @@ Counted from the failure, 21 of those 24 runs kept the 15 s. In the other three,
 
 Each step rests on the one before. A node may follow nobody until its boot is registered, a fence is worth nothing until it is synced, and a write may not run on entries that could still be cut. We have not proved that no protocol needs fewer. A damaged log adds a repair, and a `recover` with further crashes repeats these steps.
 
+### With log keepers, and fewer syncs in a row
+
+Since the last machine no longer goes on alone, the second and third case also wait for a log keeper. It opens a new directory and registers, which took 8 syncs in the run that we traced, and joins in 4 more. These are seeds 1 to 4, before and after [some syncs stopped queueing](bugs/syncs-queued-on-slow-disks.md).
+
+| Case | e98604f06 | With all five changes | With the three that stayed |
+|---|---|---|---|
+| All nodes lose power | 15.0 to 15.3 s | 14.1 to 15.3 s | 14.4 to 16.3 s |
+| The last machine restarts | 22.4 to 24.0 s | 20.2 to 22.8 s | 22.4 to 24.0 s |
+| A disk hangs, and a machine dies | 21.1 to 22.4 s | 20.4 to 22.0 s | 21.1 to 22.4 s |
+| One of five nodes is killed, with two replicas and `min_copies = 2` | 15.7 to 17.6 s | 12.2 to 16.0 s | 13.8 to 16.0 s |
+| No failure, one replica, constant flushes | 5.6 to 6.1 s | 3.3 to 3.9 s | 3.3 to 4.0 s |
+
+In seed 305000014449, the balancer twice moved a primary to and from a slow disk just after an outage, and each handover cut off the backlog before its commit. That is not mended.
+
 ## Lost packets
 
 TCP carries about 1.22 segments a round trip, divided by the square root of the loss (Mathis). With 80 ms and 4% that is 110 KB/s, and with 20% it is 49 KB/s, less its time-outs. The emulator carried 230 to 550 KB/s at 4%, and [15 KB/s](serial-syncs.md) at 20%.
@@ -30,6 +44,18 @@ TCP carries about 1.22 segments a round trip, divided by the square root of the 
 A pair of nodes has one connection for its writes. Many would carry more, but only by defeating the congestion control, which takes loss for a full link.
 
 The case `OpenScenariosTest.aBusyClusterOnLossyLinksServesInTimeAfterLosingDisks` is the second row. On 8430bd27, 4 of 200 other seeds failed it, so any change of timing fails its 40 about every second time. In the three whose flow we counted, the link was busy throughout, and moved 3.3 MB or more of commands at 200 to 300 KB/s. With the fixes for slow disks, and with a node slower to call itself deaf on a congested link, 8 of those 200 failed. The latter was taken out again. [Three fixes](bugs/copies-delay-a-backlog-on-lossy-links.md) later, 5 of 400 fail, and the test is marked.
+
+### What fails in exploration
+
+On e98604f06 we drew 9,585 new seeds, and ran the one in twenty that has a slow disk or loses over 5% of its packets for good. Nine failed: one on slow disks, and eight in which some link loses a fifth. We counted each link's bytes by message in seven of those.
+
+| Seeds | What filled the time |
+|---|---|
+| 3 | A partition is down to one copy, and waits 8 s or more for a stand-in. Its backlog then crosses links that also carry copies. |
+| 3 | The load, or a learner's catch-up, is more than a link carries. Links that stall for 1.4 s are dialled again, and members are dropped and taken back. |
+| 1 | A light load, but the managers change their leader twice in a failover, and each step meets TCP's time-outs. |
+
+In several, clients sent their backlog three or four times, by turns to the primary and through a relay. So we tried no relay in the first 4 s, together with a wider window for urgent copies, on ten failing scenarios with two to four timings each. Of 32 runs 18 failed, against 21 of 33, and the longest wait averaged 13.0 s against 13.9. That is within the noise, and a real cut would cost 4 s, so relays are unchanged.
 
 ## A stall of a second
 

@@ -19,7 +19,7 @@ With `many-users.toml` on nodes of two cores, b8c1dca1 had pauses of up to 15 to
 They took 102,000 to 107,000 writes/s. Earlier commits had given 90,000 to 121,000 at other times, so **no gain in the rate is shown**.
 The best of those were of 8bcf2d4a: 120,675, 121,077 and 110,866. In turn with it on an overloaded machine, 8f5c2a3e took 47,000, 51,000 and 52,000 against its 48,000, 58,000 and 51,000. The two were not compared on a quiet one, where 2a82e8c2 later took 115,854.
 
-Over [ten minutes](../docs/performance.md#ten-minutes-at-a-steady-rate) a few pauses still took up to 49 ms. We suspect mixed collections, and did not keep their log. The p99 of a single second was over 20 ms in 93 of 600 at 60,000 writes/s, and in 319 at 80,000.
+Over [ten minutes](rates-before-0.7.md#ten-minutes-at-a-steady-rate) a few pauses still took up to 49 ms. We suspect mixed collections, and did not keep their log. The p99 of a single second was over 20 ms in 93 of 600 at 60,000 writes/s, and in 319 at 80,000.
 
 ## What did not work
 

@@ -9,7 +9,7 @@ So 48 nodes run once to find causes, and once more on the final build. No fewer 
 
 ## Beside the first runs
 
-[The manual](../docs/real-fleet.md) has the results, and had those of the first runs until 757b2252.
+[The results](#the-results) are at the end. The manual had those of the first runs until 757b2252.
 
 | | First | Now |
 |---|---|---|
@@ -56,3 +56,53 @@ Six of the seven rows in [Scale](../docs/scale.md) were run again, and none move
 ## Spent
 
 The slices took about 20 and 27 core-hours, the 48 nodes 61 and 65, and the 4,000 nodes 174.
+
+## The results
+
+The fleets carried their rates, and all 2 billion requests passed the check. They missed nearly all their aims for waits.
+
+### Method
+
+Both fleets have default settings, the disk store, TLS and three managers. There are 60 million users, with Zipf 0.7, bodies of 20 to 200 bytes, and one read for every three writes.
+
+Nodes and loads ran on machines of 4 cores, 16 GB and a disk of 8 GB. Their network runs through tunnels, which take about a fifth of each machine. Their hosts are shared, and took up to 62% of a machine's time. No machine was chosen or exchanged, so two runs differ by their machines as well as their builds.
+
+### One node on each machine
+
+48 nodes in 24 racks and three zones hold 3,600 partitions, on 198 server cores. Inboxes are full, but of only 7 messages, which take about 70% of the disks. Run A is of da9c46ad, and run B of the later 00cb3743.
+
+| | Aim | Run A | Run B |
+|---|---|---|---|
+| Writes/s, over 60 s with no fault | 1,500,000 | 1,509,000 | 1,501,000 |
+| p50 | | 54 ms | 51 ms |
+| p99 | 50 ms | 623 ms | 864 ms |
+| The bare path's p99 | | 164 ms | 302 ms |
+| Longest write wait | | 3.9 s | 7.1 s |
+| Writes/s, with the page cache cut to 2.8 GB | | 1,474,000 | 1,284,000 |
+| Their p99 | | 12 s | 18 s |
+
+| Longest write wait in s, A and B | Aim | The 5 s before | The 5 s after | Later, with the return |
+|---|---|---|---|---|
+| A rack is killed and restarted | 0.6 | 3.4, 1.3 | 3.1, 1.5 | 6.5, 5.0 |
+| A rack is cut off for 10 s | 0.6 | 5.6, 2.1 | 5.2, 1.3 | 8.0, 1.6 |
+| At half the rate, a zone and the managers' leader are cut off for 15 s | 1 | 0.7, 0.3 | 4.3, 10.3 | 6.1, 11.6 |
+
+The managers decided on each zone in under 0.7 s. The long waits are queues on single machines that [cannot keep up](../docs/operations.md#a-node-that-cannot-keep-up), while their peers are three quarters busy. In run A one of them ran a load, and the other 23 loads waited 0.77 s for the rack that was cut off.
+
+In run B a restarted node's disk became nearly full, and 1.2 million appends were refused in 42 s.
+
+On quieter hosts, [18 nodes with the same load for each](fleet-tail.md) had a p99 of 60 to 121 ms, and a killed rack cost 0.42 s. So give this rate more than 200 cores if their hosts are shared.
+
+### 4,000 nodes
+
+240 machines run 16 or 17 nodes each, with `--small`, in 80 racks with 300,000 partitions. This is one run of 6139bb97. Inboxes began empty, so copying a rack shows the cost of 11,250 copies and not of their bytes.
+
+They carried 100,000 writes/s for 128 s, at a p50 of 24 ms and a p99 of 183 ms with the faults included. No higher rate was tried, since the median machine was 85% busy.
+
+| Event | Aim | Longest write wait |
+|---|---|---|
+| A second with no fault | | Mostly 0.3 to 0.9 s, and up to 1.9 s |
+| A rack of 50 is killed | 1 s | 1.06 s |
+| It is copied anew, nearly all in 10 s | No stall | 2.1 s. Each second's p99 stayed under 0.4 s. |
+| Another rack is cut off | 1 s | 0.93 s |
+| 13 cold clients start, at 2,000 requests/s each | | 3.1 to 4.8 s |

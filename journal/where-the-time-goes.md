@@ -1,5 +1,7 @@
 # Where the time goes
 
+The runs are in the order in which they were made. [The last](#the-whole-fleet-with-release-07) is of release 0.7.
+
 ## The question
 
 Do 198 server cores carry the main job, with 60 million users, 300,000 partitions and 1.5 million writes/s, and what takes their time, with no fault, in a failure and in a return?
@@ -180,3 +182,131 @@ The full rate ran before the half, without a warm-up. In the round at half the r
 
 The one loop ran or waited for a core for 91 to 97% of its time at the full rate, while a sixth of the cores idled. At half the rate it still ran for 56 to 65%, so most of its cost is for each turn.
 Raising its priority from outside gave 541,000 writes/s against 524,000, and left its wait for a core as it was. Two loops were not tried.
+
+## Why the peak got worse
+
+The question: which change since release 0.6 makes a fleet at its peak wait 11 to 20 s around a rack's or a zone's loss, where the release waits 3 to 6?
+One machine shows the opposite, a peak that is a third higher. It has no tunnels, no uneven hosts, and data that fits its caches. Nine nodes with the slice's load and data for each are the fewest in which a rack is a ninth and a zone a third, as they were there.
+
+### The answer
+
+**On nine nodes it was the controller, and not the cost of a write.** A sound node leads 70,000 to 90,000 writes/s when it must, and needs 47,000 without a zone. So the full rate is only half of these machines' peak, and we had been wrong to call it their peak. What waited was one slow machine's share, for three reasons.
+
+1. **Its queue stood in the clients.** [Shares](shares.md) keep a node's own queue at 100 to 200 ms, and the controller tried a busy peer only from 300. A survivor that lost half of its time to its host kept 114 to 117 primaries for 25 s, with 6 s of writes waiting outside. A node now [counts how old writes are](one-rule-for-slow-machines.md) when they come.
+2. **[A zone that returned got no primaries](bugs/returned-zone-gets-no-primaries.md)** for 30 s, so nobody could take them.
+3. **A roll with the managers first has no relief at all.** The new leader lacks the old rule, and the nodes' rule needs the feature level that the roll's end enables. One old node lost two thirds of its time and kept all 81 primaries, and another ended with 186. The manual now takes the nodes first. Keeping the old rule for the length of a roll would have meant keeping all that the controller replaced.
+
+These are nine nodes of 4 cores with 675 partitions and 11 million users, all on the same machines, with the longest write wait in s. The full rate is 281,000 writes/s. Each cell is one run, and **the hosts differed between them**, so the rows with a slowed node say more than the others.
+
+| | Release 0.6 | Before (e98604f06) | With 1 mended | With 1 and 2 |
+|---|---|---|---|---|
+| The full rate: p50 / p99 in ms with no fault | 43 / 557 | 26 / 119 | | 33 / 164 |
+| A rack killed; its return | 8.4; 1.4 | 1.4; 1.8 | | 0.5; 1.0 |
+| A zone cut off; its return | 2.0; 1.7 | **6.3; 8.4** | | 1.0; 0.7 |
+| The most that a host took of a node in that cut | 11% | 39% | | 12% |
+| A node loses half of its time (`rounds slow`), over the 15 s before the cut | 26 | 2.2 | 3.1 | 1.5 |
+| Another zone is then cut off; it returns | 25; 17 | 0.9; 2.8 | 0.7; 1.0 | **8.4; 3.4** |
+| The returning zone leads again after | 13 s | Over 30 s | Over 30 s | 4 s |
+| The workers, % of a core with no fault | 65, 73 | 74, 77 | 81 | 81, 74 |
+
+- **The last column's 8.4 s** is another matter. That time the slow node had been set aside, so the cut left a third of the partitions with one member. They [waited 8 s for a second copy](two-copies-or-15-seconds.md), as they are meant to.
+- **The release is no better with a slow machine,** and can be far worse. It had been lucky with its hosts on the 18 nodes.
+- **The roll from 0.6** at half the rate cost 8.4 s with the managers first. With the nodes first it cost 0.36 s, and 0.52 s while the managers restarted. That run's hosts were quieter, so it does not show how well the old leader relieves new nodes.
+- **The peak** was 554,000 writes/s. One and a half times the full rate had a p99 of 410 ms.
+- **The flood's slow end was the load's own.** Its scenario had no time-out, so its clients refused nothing, and 21 s is what that backlog takes.
+- Only the run of the last column was read back and checked, with the release's slow round and the roll before it. It passed. The others were stopped early. All took 49 core-hours.
+
+The other suspects were not switched off one by one, since these causes left nothing to explain. Profiles on one surviving node gave the workers a tenth more than the release's, and the loop the same.
+
+A second question followed, for the same nine: with those causes gone, do 6,250 partitions in streams on each node carry the full rate, and does a flood end quickly when the clients have their usual time-out?
+
+### Streams, floods and a small page cache
+
+These are nine other machines, whose hosts took 10 to 18% of the time, and over half from single ones. The build has both mends, and the clients have their usual 30 s. Each column is one run, and all 386 million requests passed the check. They took 24 core-hours.
+
+| The full rate | 675 partitions | 56,250 in streams |
+|---|---|---|
+| No fault: p50 / p99 in ms (the bare path's p99); the longest wait | 47 / 262 (67); 0.8 s | 115 / 655 (68); 4.5 s |
+| A rack killed; its return, up to the cut | 0.9; 2.8 s | 4.5; 1.0 s |
+| A zone cut off; its return | 6.6; 0.9 s | 10; 1.7 s |
+| Requests that the clients refused in that round | 5.8% | 15% |
+| Three times the rate: thousands of writes/s carried | 493 | 333 |
+| From 5 s after it: p50 / p99 | 47 / 246 | 111 / 492, but for one starved load |
+| A third as much page cache as data: p50 / p99; refused | 90 / 721; 4% | 131 / 918; 10%, and one load missed it |
+
+- **With a time-out, a flood ends with its load.** The excess is refused after 3 s of growth.
+- **Both zones were cut off before the rack was whole again,** so some partitions had one member, and waited for a second.
+- **Refusing hides a slow node, and outlasts its cause.** Once a client refuses, its backlog stays short, so writes come young and the controller sees little. In the first column one node that lost a quarter of its time carried under half of its share for 10 s, while others had room. The fleet refused 10 to 25% for 45 s. A client could tell each node how much it refuses for it. That needs a new message, and was not built.
+
+## The whole fleet with release 0.7
+
+The question: with those causes gone, do 48 nodes carry 1.5 million writes/s for 60 million users, with 3,600 partitions and with 300,000, and how long do writes wait beside release 0.6 on the same machines?
+Nine nodes cannot say. Each of theirs has 6 peers and 14 clients where the fleet's have 16 and 64, the slowest of 48 machines is slower than the slowest of nine, and slices have promised too much four times.
+
+### The answer
+
+**With 3,600 partitions they carry 94% of it, as release 0.6 does, and with waits of seconds.** The gain that nine nodes showed is small here: a rack at the full rate and the tail with no fault are better, and both faults at half the rate and the zone at the full rate are worse.
+[The manual](../docs/real-fleet.md) has the table. Release 0.6 ran first, with the client of 68337ad3e. It was then rolled in part to 39fb0dd67. The two runs of release 0.7 are of 6b261f5c2, each on new data. All 3,290 million requests passed the check, and the runs took 255 core-hours.
+
+This is the run with 3,600 partitions. The waits of the row for the rack's return are those of the zone, which began in its last second. The row of offered writes leaves out those that were refused.
+
+| | Preload | No fault half | Rack killed half | Zone cut half | No fault full | Rack killed full | Rack returns full | Zone cut full | Zone returns full | Flood full | Cold full | Check |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Thousands of writes/s offered |  | 750 | 750 | 750 | 1,404 | 1,434 | 1,433 | 1,272 | 1,242 | 2,350 | 1,183 |  |
+| Carried | 2,387 | 750 | 754 | 752 | 1,406 | 1,434 | 1,434 | 1,272 | 1,245 | 2,093 | 1,232 |  |
+| Requests refused or given up, in the whole round |  | 0 | 0 | 0 | 22,535,700 | 22,535,700 | 22,535,700 | 22,535,700 | 22,535,700 | 86,205,546 | 10,210,118 |  |
+| **Seconds taken / the limit** | 176 / 45 | 33 / 2.0 | 11 / 0.8 | 15 / 1.2 | 27 / 3.7 | 11 / 1.5 | 51 / 4.6 | 27 / 2.0 | 31 / 4.0 | 51 / 6.7 | 32 / 3.9 | 101 / 1.6 |
+| **Half / 90% / the last machine finished, s** | 158 / 159 / 176 | 33 / 33 / 33 | 10 / 10 / 11 | 15 / 15 / 15 | 26 / 27 / 27 | 11 / 11 / 11 | 39 / 42 / 51 | 25 / 26 / 27 | 31 / 31 / 31 | 31 / 39 / 51 | 31 / 31 / 32 | 86 / 95 / 101 |
+| Half / 90% / the last returning node at work again, s |  |  |  |  |  |  | never / never / never |  | 15 / never / never |  |  |  |
+| **A write: p50 / p99, ms** |  | 51 / 311 | 51 / 2,490 | 49 / 524 | 123 / 885 | 98 / 557 | 102 / 426 | 139 / 2,621 | 139 / 983 | 410 / 16,777 | 164 / 1,180 |  |
+| The bare path: p50 / p99 |  | 17 / 237 | 14 / 114 | 14 / 71 | 23 / 194 | 16 / 201 | 16 / 102 | 14 / 220 | 14 / 76 | 16 / 118 | 15 / 186 |  |
+| **The longest write wait on half / 90% / all of the loads, s** |  | 8.4 / 8.5 / 8.5 | 8.4 / 8.4 / 8.5 | 8.3 / 8.4 / 8.4 | 3.6 / 3.8 / 4.9 | 1.4 / 1.7 / 2.0 | 9.0 / 12 / 21 | 19 / 21 / 23 | 8.6 / 9.7 / 11 | 5.1 / 9.3 / 23 | 3.9 / 4.7 / 4.9 |  |
+| **Computing,** % of the nodes' cores: Understudy / collector and compiler | 28 / 5.0 | 26 / 1.5 | 26 / 1.8 | 21 / 1.9 | 33 / 1.7 | 34 / 1.5 | 34 / 2.3 | 24 / 2.2 | 34 / 2.4 | 42 / 2.5 | 36 / 2.7 | 33 / 1.8 |
+| **Sending** | 28 | 28 | 29 | 20 | 28 | 28 | 29 | 23 | 28 | 25 | 26 | 24 |
+| **Disk:** in the kernel / idle meanwhile | 2.9 / 1.6 | 2.8 / 1.8 | 2.5 / 1.5 | 1.5 / 1.0 | 1.9 / 0.9 | 2.1 / 0.9 | 2.6 / 0.9 | 1.6 / 0.6 | 3.3 / 1.1 | 2.2 / 0.8 | 5.3 / 1.3 | 5.0 / 1.5 |
+| Measuring, and all else | 3.0 | 3.0 | 3.0 | 2.4 | 3.2 | 3.1 | 3.2 | 2.2 | 3.1 | 3.0 | 3.5 | 4.5 |
+| **Waiting:** for the host / for work | 9.5 / 21 | 12 / 25 | 9.1 / 28 | 6.8 / 46 | 13 / 18 | 8.0 / 23 | 7.9 / 20 | 6.4 / 40 | 5.9 / 22 | 7.0 / 17 | 8.2 / 17 | 11 / 19 |
+| A node's loop, % of one core: runs / waits for a core | 66 / 26 | 57 / 24 | 58 / 24 | 44 / 16 | 59 / 32 | 58 / 32 | 59 / 34 | 43 / 22 | 56 / 32 | 60 / 34 | 54 / 41 | 49 / 38 |
+| Its workers together | 51 / 43 | 47 / 38 | 47 / 38 | 44 / 28 | 77 / 49 | 78 / 48 | 78 / 50 | 67 / 33 | 75 / 49 | 104 / 47 | 78 / 68 | 69 / 62 |
+| A load's loop | 57 / 16 | 64 / 29 | 66 / 31 | 60 / 23 | 85 / 27 | 82 / 25 | 83 / 26 | 84 / 21 | 83 / 23 | 127 / 23 | 86 / 22 |  |
+| The mean write waits for, ms: client and network / the primary's queue / logs and backups |  | 22 / 43 / 2.7 | 31 / 58 / 31 | 21 / 59 / 9.8 | 44 / 138 / 0.0 | 33 / 92 / 0.3 | 34 / 87 / 0.0 | 105 / 170 / 0.0 | 65 / 118 / 0.0 | 2,399 / 131 / 0.0 | 75 / 151 / 0.0 |  |
+| Reconfigurations | 35,440 | 5,006 | 3,007 | 7,634 | 1,052 | 1,766 | 1,346 | 9,125 | 13,306 | 1,660 | 8,141 | 4,495 |
+| The host took, %: of the last machine / of the median one | 31 / 13 | 48 / 16 | 52 / 6.5 | 33 / 9.4 | 9.8 / 13 | 0.2 / 9.3 | 19 / 11 | 17 / 10 | 38 / 8.7 | 53 / 12 | 20 / 12 | 35 / 6.7 |
+| The slowest node during the longest wait: its mean write, what its host took, partitions that it led |  | 1.6 s, 28%, 28 | 2.8 s, 27%, 28 | 0.6 s, 17%, 84 | 1.2 s, 62%, 10 | 0.4 s, 50%, 43 | 1.0 s, 3%, 83 | 1.0 s, 4%, 83 | 0.9 s, 25%, 36 | 0.2 s, 21%, 75 | 0.5 s, 40%, 72 |  |
+
+This is the run with 300,000 partitions in 768 streams. It carried 1.22 million writes/s, where the first run on this page carried 1 million on other machines. Its collector takes a quarter of a core, against a twentieth. Its warm-up at half the rate waited 7.0 s.
+
+| | Preload | No fault half | Rack killed half | Zone cut half | No fault full | Rack killed full | Zone cut full | Zone returns full |
+|---|---|---|---|---|---|---|---|---|
+| Thousands of writes/s offered |  | 750 | 750 | 750 | 1,223 | 1,245 | 937 | 976 |
+| Carried | 1,871 | 750 | 750 | 748 | 1,223 | 1,247 | 947 | 976 |
+| Requests refused or given up, in the whole round |  | 1,283,983 | 1,283,983 | 1,283,983 | 61,415,268 | 61,415,268 | 61,415,268 | 61,415,268 |
+| **Seconds taken / the limit** | 225 / 34 | 25 / 1.5 | 11 / 0.6 | 16 / 0.9 | 27 / 2.5 | 11 / 1.0 | 17 / 1.1 | 31 / 2.4 |
+| **Half / 90% / the last machine finished, s** | 207 / 211 / 225 | 25 / 25 / 25 | 11 / 11 / 11 | 16 / 16 / 16 | 27 / 27 / 27 | 11 / 11 / 11 | 16 / 16 / 17 | 31 / 31 / 31 |
+| Half / 90% / the last returning node at work again, s |  |  |  |  |  |  |  | 21 / never / never |
+| **A write: p50 / p99, ms** |  | 66 / 262 | 63 / 229 | 82 / 852 | 139 / 655 | 139 / 524 | 197 / 4,063 | 172 / 688 |
+| The bare path: p50 / p99 |  | 14 / 88 | 14 / 70 | 12 / 66 | 16 / 103 | 14 / 74 | 12 / 104 | 17 / 130 |
+| **The longest write wait on half / 90% / all of the loads, s** |  | 0.9 / 1.2 / 1.3 | 0.6 / 0.7 / 0.8 | 2.3 / 2.4 / 2.4 | 2.9 / 4.2 / 4.4 | 1.9 / 2.0 / 2.0 | 10 / 11 / 12 | 4.9 / 5.1 / 5.2 |
+| **Computing,** % of the nodes' cores: Understudy / collector and compiler | 28 / 11 | 28 / 6.0 | 29 / 5.5 | 15 / 3.5 | 36 / 6.5 | 36 / 6.8 | 22 / 5.8 | 35 / 8.2 |
+| **Sending** | 25 | 28 | 28 | 33 | 26 | 25 | 25 | 24 |
+| **Disk:** in the kernel / idle meanwhile | 3.0 / 1.3 | 2.2 / 1.2 | 2.1 / 1.1 | 1.0 / 0.9 | 1.8 / 0.8 | 1.6 / 0.7 | 1.2 / 0.7 | 2.4 / 1.0 |
+| Measuring, and all else | 3.0 | 3.0 | 3.0 | 1.4 | 3.1 | 3.0 | 1.8 | 3.1 |
+| **Waiting:** for the host / for work | 9.0 / 20 | 8.0 / 23 | 6.4 / 26 | 5.2 / 40 | 8.7 / 17 | 6.5 / 20 | 5.4 / 38 | 9.6 / 18 |
+| A node's loop, % of one core: runs / waits for a core | 62 / 28 | 60 / 28 | 58 / 26 | 46 / 19 | 64 / 31 | 63 / 31 | 48 / 19 | 61 / 31 |
+| Its workers together | 53 / 46 | 58 / 44 | 61 / 43 | 54 / 34 | 84 / 46 | 84 / 44 | 64 / 30 | 77 / 45 |
+| A load's loop | 48 / 13 | 61 / 24 | 62 / 28 | 61 / 21 | 82 / 24 | 83 / 24 | 92 / 17 | 87 / 25 |
+| The mean write waits for, ms: client and network / the primary's queue / logs and backups |  | 20 / 19 / 40 | 21 / 16 / 36 | 27 / 78 / 41 | 56 / 65 / 54 | 52 / 59 / 55 | 102 / 205 / 63 | 102 / 53 / 60 |
+| Reconfigurations | 23,826 | 804 | 340 | 1,746 | 1,262 | 571 | 2,256 | 2,806 |
+| The host took, %: of the last machine / of the median one | 45 / 13 | 30 / 7.4 | 33 / 15 | 3.5 / 8.0 | 30 / 14 | 56 / 11 | 22 / 7.7 | 12 / 18 |
+| The slowest node during the longest wait: its mean write, what its host took, partitions that it led |  | 0.2 s, 61%, 1172 | 0.1 s, 6%, 8202 | 0.7 s, 7%, 8202 | 0.7 s, 4%, 1562 | 0.5 s, 3%, 1562 | 1.8 s, 55%, 6642 | 0.5 s, 2%, 1172 |
+
+### What it says
+
+1. **Setting a slow node aside makes the next fault a double one.** Both 8.5 s at half the rate are the wait for a second copy. Two nodes had been set aside 10 s before the rack was killed, and 272 partitions still lacked a member when the zone went. Release 0.6 had 61 and 3 such partitions at those moments, which may be luck.
+2. **The 23 s break the promise, and were not traced to the end.** 128 partitions lacked a member before the cut. One survivor lost 55 to 80% of its time and was set aside a second into it. The disk of another stopped for half a second, 10 and 24 s after the cut. The longest waits ended at about the second of those, when 160 partitions took stand-ins. Half of the loads waited 19 s or more. No test shows it.
+3. **Slices promised too much a fifth time.** Nine nodes peaked at twice the full rate, and 48 at 1.4 times. The median write takes 123 ms against 33 to 47. Sending takes 28% of the cores, and the loop runs or waits for a core for 91% of its time.
+4. **The fleet does not rest.** At half the rate with no fault it made 200 reconfigurations a second, and release 0.6 made 56.
+5. **A roll waits for a whole cluster,** which this one seldom was: 44 s for a rack, where the nine nodes took 15. The managers' turn never came.
+6. **The loads were not the limit at the full rate,** where each of their loops ran for 43% of the time. In the flood six of them were, and five joined the next round 3 to 19 s late.
+
+In the round at half the rate, the managers had changed their leader just before, so that cut of release 0.7 missed it. Release 0.6 waited 7.2 s in its warm-up at half the rate, which the table leaves out, and release 0.7 1.3 s.

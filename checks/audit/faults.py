@@ -218,10 +218,14 @@ class Faults(Injector):
         self._damage([repaired], ["log-*"])
         time.sleep(1)
         self.cluster.await_whole()
+        # A stream would leave the slow node out, and then owe nothing to its disk. It cannot without the managers.
+        stopped = self.cluster.managers if {"streams", "regroup"} & self.cluster.settings.keys() else []
+        self.cluster.send(signal.SIGSTOP, stopped)
         self.cluster.impose([repaired], sync_nanos=50_000_000)
         time.sleep(0.3)
         with self._window("outage"):
             self._cut_power([repaired] + others)
+            self.cluster.send(signal.SIGCONT, stopped)
             self.cluster.impose([repaired], sync_nanos=None)
             self._bring_back([repaired] + others, empty=others)
         self._recover_what_waits()

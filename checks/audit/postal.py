@@ -1,4 +1,4 @@
-"""Checks the record of post/PostRecorder.java against M1, T1 and E1 to E4. It knows only Postal.java."""
+"""Checks the record of post/PostRecorder.java against M1, T1, E1 to E4, C1 and D1. It knows only Postal.java."""
 
 import json
 from collections import Counter, defaultdict, namedtuple
@@ -41,9 +41,13 @@ def check_post(record, windows=()):
         *_check_events(by_kind["seen"], held, loss, {who for who, in by_kind["lost"]}),
         *(Violation("E2", "a reader failed", each) for each in by_kind["failed"]),
     ]
+    # A loss may undo an erasure, or end the group.
+    if not any(each.kind == "doomed" for each in windows):
+        violations += [*_check_group(by_kind["consumed"], held), *_check_erasures(by_kind["left"])]
     verbs = Counter(line.verb for story in stories.values() for line in story)
     return violations, {"messages": verbs["got"], "timers_fired": verbs["rang"], "events_seen": len(by_kind["seen"]),
-                        "events_given_up": len(loss.lines)}
+                        "events_given_up": len(loss.lines), "consumed": len(by_kind["consumed"]),
+                        "erasures": len(by_kind["left"])}
 
 
 class _Loss:
@@ -144,3 +148,30 @@ def _check_events(seen, held, loss, told_lost):
                 yield Violation(promise, "an event never came", (user, reader, due))
     yield from (Violation("E2", "a reader was not told of a loss", who) for who in sorted(misled - told_lost))
     yield from (Violation("E2", "a sound cursor was called lost", who) for who in sorted(told_lost - misled))
+
+
+def _check_group(consumed, held):
+    """Once repeats are dropped by their ids, as a receiver would, each key's events must be its story."""
+    named, firsts = {}, defaultdict(list)
+    for user, event_id, text in consumed:
+        if event_id not in named:
+            firsts[user].append(text)
+        if named.setdefault(event_id, (user, text)) != (user, text):
+            yield Violation("C1", "two events under one id", (event_id, named[event_id], user, text))
+    for user, texts in held.items():
+        if missing := Counter(texts) - Counter(firsts[user]):
+            yield Violation("C1", "an event was never consumed", (user, list(missing)))
+        elif surplus := Counter(firsts[user]) - Counter(texts):
+            yield Violation("C1", "an event under two ids, or without its write", (user, list(surplus)))
+        elif firsts[user] != texts:
+            yield Violation("C1", "events out of order", (user, texts, firsts[user]))
+
+
+def _check_erasures(left):
+    """A leaver's rows and events must be just the one write that came behind her erasure."""
+    for user, *readings in left:
+        verbs = [[_parse(text).verb for text in texts] for texts in readings]
+        if any(verb != "anew" for each in verbs for verb in each):
+            yield Violation("D1", "erased data was found", (user, readings))
+        elif any(each != ["anew"] for each in verbs):
+            yield Violation("D1", "a write behind an erasure was lost or doubled", (user, readings))

@@ -11,7 +11,8 @@
   <description>A chat backend on messages, timers and events, with the users that test it.</description>
 
   <properties>
-    <argLine>${tests.emulating}</argLine>
+    <!-- These tests end before the optimizing compiler pays. -->
+    <argLine>-XX:+UseParallelGC -XX:+UseCondCardMark -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m</argLine>
   </properties>
 
   <dependencies>

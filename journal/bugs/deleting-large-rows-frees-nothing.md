@@ -10,4 +10,4 @@
 
 **Tests.** `SpaceTest.soDoesThatOfAFewLargeRowsAmongManySmallOnes`, which fails without the fix.
 
-**Cost.** Under steady writes, up to a tenth of one reading thread.
+**Cost.** Under steady writes, up to a tenth of one reading thread while the disk is short of space, and otherwise a hundredth.

@@ -38,4 +38,6 @@ Its tests are `PiecesTest`, `BulkLoadTest.aLongEntryIsNotCopiedIntoItsBatch` and
 
 That ends the crash, but narrows a limit, so the first script keeps its workload and stays open. `small-nodes-drop-what-they-cannot-hold` makes the largest changes that each of those heaps allows, and demands that larger ones are dropped. The margin is small: the runs had up to 118 of 160 MB alive, and up to three of their calls were dropped for lack of heap. A primary judges by its own heap, so give all nodes the same. A `HeapState` keeps its limit, since a save cannot be divided.
 
+**The margin was too small.** On very busy cores, writes of 8 MiB after the phase of messages ended a node of 160 MB in four later runs of six, once already in that phase. Those runs were of three builds, the oldest among those that failed. So that script is open too. The one that was traced ran out while a read of the outbox put all pending writes into `Uncommitted`'s layer, which is one more copy of each. `store/small-calls-that-change-much-end-nodes`, with writes of 1 MB, ended a node in three runs of five on such cores, also on the oldest build. One ran out as the log made room for a batch. It is open again as well.
+
 **Cost.** Catch-ups of entries of over a quarter of a stretch read fewer at once.

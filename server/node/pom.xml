@@ -14,6 +14,7 @@
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-state</artifactId></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-conversion</artifactId></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-emulator</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>dev.understudy</groupId><artifactId>understudy-marks</artifactId><scope>test</scope></dependency>
     <dependency><groupId>org.agrona</groupId><artifactId>agrona</artifactId></dependency>
   </dependencies>
 </project>

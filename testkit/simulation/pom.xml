@@ -11,7 +11,11 @@
   <description>Whole clusters in the emulator: faults, checkers, exploration.</description>
 
   <properties>
-    <argLine>${tests.emulating}</argLine>
+    <!-- Pauses do not show in emulated time, so only the collector's throughput counts. Optimized
+         code would leave out the messages of exceptions that it throws often. -->
+    <argLine>-XX:+UseParallelGC -XX:+UseCondCardMark -XX:+UseTransparentHugePages -XX:-OmitStackTraceInFastThrow</argLine>
+    <!-- CI runs them as a job of their own, so that the command line's tests need not wait. -->
+    <skipStories>${skipTests}</skipStories>
   </properties>
 
   <dependencies>
@@ -26,6 +30,10 @@
 
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration><skipTests>${skipStories}</skipTests></configuration>
+      </plugin>
       <!-- The command line's tests restore backups into emulated regions. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>

@@ -7,6 +7,7 @@ import dev.understudy.inbox.Inbox;
 import dev.understudy.inbox.Message;
 import dev.understudy.remote.Cluster;
 import dev.understudy.remote.CursorException;
+import dev.understudy.remote.Delivery;
 import dev.understudy.remote.Event;
 import dev.understudy.remote.Feed;
 import dev.understudy.remote.Remote;
@@ -20,15 +21,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Scanner;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Has {@link Postal} send messages, set timers and emit events, and writes down what was asked and
- * what was seen. It judges nothing. Arguments: ADDRESS KEYS RECORD SEED RATE. It runs until its
- * standard input closes.
+ * Has {@link Postal} send messages, set timers, emit events and erase keys, and writes down what was
+ * asked and what was seen. It judges nothing. Arguments: ADDRESS KEYS RECORD SEED RATE. It runs
+ * until its standard input closes.
  */
 public final class PostRecorder {
   private static final int RANKS = 100;
@@ -39,12 +42,17 @@ public final class PostRecorder {
   /** After the last timer is due. Nodes' clocks may have drifted, too. */
   private static final int SETTLING_MILLIS = 5000;
 
+  /** Twice the time after which a group delivers an event again. */
+  private static final long CONSUMING_NANOS = 30_000_000_000L;
+
   private final long origin = System.currentTimeMillis() * 1_000_000 - System.nanoTime();
   private final List<String> everyone = new ArrayList<>();
   private final String[] byRank = new String[RANKS];
   private final int[] draws = new int[RANKS];
   private final Semaphore room = new Semaphore(MOST_OPEN);
+  private final Set<String> consumedIds = ConcurrentHashMap.newKeySet();
   private final Remote<Inbox> inbox;
+  private final Leavers leavers;
 
   /** This client makes no call, so nothing else tells it that a primary has changed. */
   private final RemoteEvents<String> events;
@@ -56,11 +64,17 @@ public final class PostRecorder {
   private PostRecorder(String address, Path keys, Path file, long seed) throws Exception {
     Security security = new Security(Tls.load(keys, Rights.CLIENT), false);
     ClientSettings patient = ClientSettings.DEFAULTS.withTimeoutNanos(60_000_000_000L);
-    inbox = Cluster.connect(Address.parseAll(address), security, patient).service(Inbox.class);
+    Cluster caller = Cluster.connect(Address.parseAll(address), security, patient);
+    inbox = caller.service(Inbox.class);
+    leavers = new Leavers(caller, fields -> note(fields.toArray()));
     events = Cluster.connect(Address.parseAll(address), security, patient).events(String.class);
     record = new PrintWriter(Files.newBufferedWriter(file));
     random = new Random(seed);
     follow(events.feed(FeedCursor.OLDEST), FeedCursor.OLDEST);
+    for (int i = 0; i < 2; i++) {
+      Cluster consumer = Cluster.connect(Address.parseAll(address), security, patient);
+      consumer.events(String.class).consume("audit", 4, this::noteConsumed);
+    }
   }
 
   private long now() {
@@ -82,7 +96,16 @@ public final class PostRecorder {
   }
 
   private void noteSeen(String reader, Event<String> event) {
-    note("seen", event.key(), reader, event.value(), now());
+    if (event.key().startsWith("post-")) {
+      note("seen", event.key(), reader, event.value(), now());
+    }
+  }
+
+  private void noteConsumed(Delivery<String> event) {
+    if (event.key().startsWith("post-")) {
+      note("consumed", event.key(), event.id(), event.value());
+      consumedIds.add(event.id());
+    }
   }
 
   private Void noteFailure(String who, Throwable failure) {
@@ -136,15 +159,20 @@ public final class PostRecorder {
     room.acquire(MOST_OPEN);
   }
 
-  private void readBack() {
+  private void readBack() throws InterruptedException {
+    long emitted = 0;
     for (String user : everyone) {
       List<Message> newestFirst = inbox.blocking().list(user, Integer.MAX_VALUE);
+      emitted += newestFirst.size();
       note("holds", user, newestFirst.stream().map(Message::body).toList());
       List<Event<String>> page = events.read(user, Cursor.OLDEST, 1000).join();
       while (!page.isEmpty()) {
         page.forEach(event -> noteSeen("last read", event));
         page = events.read(user, page.get(page.size() - 1).cursor(), 1000).join();
       }
+    }
+    for (long end = now() + CONSUMING_NANOS; consumedIds.size() < emitted && now() < end; ) {
+      Thread.sleep(100);
     }
     note("end", everyone.size());
     record.close();
@@ -161,7 +189,9 @@ public final class PostRecorder {
         new PostRecorder(arguments[0], Path.of(arguments[1]), Path.of(arguments[2]), Long.parseLong(arguments[3]));
     new Thread(() -> recorder.stopped = !new Scanner(System.in).hasNext()).start();
     System.out.println("recording");
+    recorder.leavers.start();
     recorder.load(Integer.parseInt(arguments[4]));
+    recorder.leavers.stop();
     Thread.sleep(LONGEST_TIMER_MILLIS + SETTLING_MILLIS);
     recorder.readBack();
     System.exit(0);

@@ -11,12 +11,13 @@ import java.time.Clock;
 import java.util.List;
 
 /**
- * The inbox, in which a user whose name starts with "post-" keeps every body with its time, emits
- * it, and obeys it: {@code send N USER...}, {@code set N TIMER MILLIS} or {@code cancel N TIMER}. So
- * such an inbox is the whole story of its key.
+ * The inbox, in which a user whose name starts with "post-" or "leaver-" keeps every body with its
+ * time, emits it, and obeys it: {@code send N USER...}, {@code set N TIMER MILLIS}, {@code cancel N
+ * TIMER} or {@code erase N}. So such an inbox is the whole story of its key.
  */
 @GroupsAreKeys
 public final class Postal implements Inbox {
+  private final Store store;
   private final Inbox plain;
   private final Inbox lasting;
   private final Outbox<Inbox> outbox;
@@ -33,15 +34,20 @@ public final class Postal implements Inbox {
       @Setting(name = "keep", orElse = "1000") int keep) {
     plain = new StoredInbox(store, keep);
     lasting = new StoredInbox(store, Integer.MAX_VALUE);
+    this.store = store;
     this.outbox = outbox;
     this.timers = timers;
     this.events = events;
     this.clock = clock;
   }
 
+  private static boolean obeys(String user) {
+    return user.startsWith("post-") || user.startsWith("leaver-");
+  }
+
   @Override
   public long append(String user, String body) {
-    if (!user.startsWith("post-")) {
+    if (!obeys(user)) {
       return plain.append(user, body);
     }
     String line = clock.millis() + " " + body;
@@ -58,6 +64,7 @@ public final class Postal implements Inbox {
               clock.instant().plusMillis(Long.parseLong(words.get(3))),
               it -> it.append(user, "rang " + number + " " + words.get(2)));
       case "cancel" -> timers.cancel(words.get(2));
+      case "erase" -> store.eraseKey();
       default -> {}
     }
     return id;
@@ -65,7 +72,7 @@ public final class Postal implements Inbox {
 
   @Override
   public List<Message> list(String user, int limit) {
-    return (user.startsWith("post-") ? lasting : plain).list(user, limit);
+    return (obeys(user) ? lasting : plain).list(user, limit);
   }
 
   @Override

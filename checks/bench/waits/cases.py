@@ -205,6 +205,7 @@ CASES = {
     "noise": Case(steady(*NOISE), for_peers=True),
     "bursts": Case(steady("bursts"), for_peers=True),
     "slow": Case(steady("slow"), for_peers=True),
+    "zone": Case(outage("kill", "zone", down=10), share=0.9),
     "zone+noise": Case(outage("kill", "zone", NOISE, down=10)),
     "freeze+noise": Case(outage("pause", "zone", NOISE, down=10)),
     "restart+noise": Case(outage("restart", "node", NOISE, down=0)),

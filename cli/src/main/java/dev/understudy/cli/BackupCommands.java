@@ -295,6 +295,7 @@ final class BackupCommands {
 
     @Override
     public Integer call() throws IOException {
+      Exporter.loadAhead();
       // System.out would hide a full disk or a closed pipe.
       OutputStream out =
           new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 1 << 16);

@@ -230,6 +230,7 @@ final class ClusterUpCommand implements Callable<Integer> {
             Objects.requireNonNullElse(hosts, ClusterLayout.LOOPBACK),
             Objects.requireNonNullElse(managerHosts, 0),
             Objects.requireNonNullElse(index, 0));
+    shape.warnIfCrowded(launch.tuning.settings());
     return ClusterFile.describing(shape, first, nodeCount);
   }
 

@@ -102,7 +102,7 @@ class DiagnosisTest {
   private String logs() throws Exception {
     StringBuilder all = new StringBuilder();
     try (Stream<Path> files = Files.list(cluster.directory.resolve("logs"))) {
-      for (Path file : files.toList()) {
+      for (Path file : files.filter(each -> each.toString().endsWith(".log")).toList()) {
         all.append(Files.readString(file));
       }
     }
@@ -151,6 +151,17 @@ class DiagnosisTest {
       assertTrue(metrics.contains("understudy_" + line), line + " is not in\n" + metrics);
     }
     assertFalse(metrics.contains("name=\"dropped\""), metrics);
+  }
+
+  @Test
+  void aNodeThatRecordsExplainsThemTooAndStillReplays() throws Exception {
+    up(new OneNode(scratch, "cluster"), "--record", "--set=slow_call=20ms");
+    try (Cluster client = cluster.connect()) {
+      client.service(Dozer.class).blocking().doze("alice", 30);
+      await(this::logs, "slow call: doze");
+    }
+    cluster.down();
+    Run.start(scratch, "replay", "--recording", cluster.directory.resolve("logs")).exits(0);
   }
 
   @Test

@@ -1,11 +1,15 @@
 package dev.understudy.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.cli.backup.Partitions;
 import dev.understudy.cli.backup.Reopener;
 import dev.understudy.cli.backup.StandbyOperations;
 import dev.understudy.cli.options.ClusterOptions;
+import dev.understudy.cli.support.Failure;
+import dev.understudy.state.standby.PromotionStakes;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,10 +32,18 @@ class GiveUpRaceTest {
       standby.up().run("standby", "--of", source.address()).exits(0);
       try (Partitions partitions =
           new Partitions(new ClusterOptions().at(standby.address()), Duration.ofMinutes(1))) {
-        new StandbyOperations(partitions).stopFollowing();
+        StandbyOperations operations = new StandbyOperations(partitions);
+        PromotionStakes stakes = operations.stakes();
+        operations.stopFollowing();
         standby.run("promote", "--yes").refuses(1, "has ended this standby");
         standby.run("promote", "--force", "--yes").refuses(1, "has ended this standby");
         new Reopener(partitions, 1).giveUp(Files.createDirectory(scratch.resolve("rows")), 1);
+
+        // This promotion saw a whole standby, and now waits for one that follows nobody.
+        Failure overtaken =
+            assertThrows(Failure.class, () -> operations.switchOver(stakes, scratch));
+        assertTrue(
+            overtaken.getMessage().contains("has ended this standby"), overtaken::getMessage);
       }
 
       assertEquals(List.of("hi"), source.inbox("ann"), "what the source's callers read");

@@ -15,12 +15,14 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** An archive outlives its command, and the log that it has missed. */
 @Timeout(600)
+@Order(0)
 class LongArchiveTest {
   private static final int MISSED = 600;
 

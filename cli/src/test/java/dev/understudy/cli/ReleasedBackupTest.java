@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Two backups by each release that made any. Three users got "saved", and one "once" under a known
  * id, before both. They got "archived" and "late" while the second archived the log.
  */
+@Order(0)
 class ReleasedBackupTest {
   private static final Map<String, String> IDS =
       Map.of(

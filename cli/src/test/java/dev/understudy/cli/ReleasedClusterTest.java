@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * The directories of clusters that earlier releases ran. A manager keeps its address, so the tests
  * need ports 9740 to 9743, 20900 to 20903 and 25100 to 25146.
  */
+@Order(0)
 class ReleasedClusterTest {
   @TempDir private Path scratch;
   @TempDir private Path directory;

@@ -19,10 +19,12 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What real processes resume from unaided, and where they wait. */
+@Order(0)
 class ResumeTest {
   @TempDir private Path scratch;
   private LocalCluster cluster;

@@ -15,12 +15,14 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The commands that read states and logs, on many partitions in a few streams. */
 @Timeout(600)
+@Order(0)
 class StreamBackupTest {
   private static final int PARTITIONS = 2048;
 

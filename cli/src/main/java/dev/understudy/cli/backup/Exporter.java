@@ -71,6 +71,13 @@ public final class Exporter {
     this.out = out;
   }
 
+  /** Loading the JSON library is a fifth of one key's export, so it overlaps with connecting. */
+  public static void loadAhead() {
+    Thread loader = new Thread(() -> Json.line(new Line(0, "", "", new byte[0], new byte[0])));
+    loader.setDaemon(true);
+    loader.start();
+  }
+
   /**
    * A copy can break off and start over, so each waits in the scratch directory until it is whole.
    */

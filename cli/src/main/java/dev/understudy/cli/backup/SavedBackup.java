@@ -263,7 +263,7 @@ public final class SavedBackup implements AutoCloseable {
       return read(partition, taker).ids();
     }
     byte[] savedIds = read(partition, (group, key, value) -> {}).ids();
-    try (LongSequel sequel = new LongSequel(position(partition), savedIds, roomBytes)) {
+    try (SpilledChanges sequel = new SpilledChanges(position(partition), savedIds, roomBytes)) {
       while (sequel.nextIndex() <= index) {
         for (Entry entry : readFrom(partition, sequel.nextIndex())) {
           if (entry.index() <= index) {

@@ -4,7 +4,9 @@ import dev.understudy.env.Address;
 import dev.understudy.manager.ClusterPlan;
 import dev.understudy.process.support.Ranges;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.settings.Tuning;
 import dev.understudy.workload.scenario.ProcessId;
+import dev.understudy.workload.scenario.Settings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -52,6 +54,13 @@ public record ClusterLayout(
       throw new IllegalArgumentException(
           replicas + " replicas need as many nodes: raise --nodes or lower --replicas");
     }
+  }
+
+  /** A manager would say the same, but only in its log. */
+  public void warnIfCrowded(Settings settings) {
+    Tuning.plan(settings, partitions, replicas, nodes * loops)
+        .warningOfCrowding(nodes * loops)
+        .ifPresent(text -> System.err.println("Warning: " + text));
   }
 
   /** One process of this machine. The rack of a manager is -1, and an HTTP port of 0 is none. */

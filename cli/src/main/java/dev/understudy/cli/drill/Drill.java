@@ -47,7 +47,7 @@ public final class Drill {
 
   /** A link rate of 0 is no limit. */
   public Drill(Scenario scenario, LaunchOptions options, long seed, long linkMbit) {
-    Abilities.requireDrillable(scenario);
+    DrillAbilities.requireDrillable(scenario);
     this.scenario = scenario;
     this.options = options;
     this.seed = seed;
@@ -116,7 +116,7 @@ public final class Drill {
                   seed,
                   shape.managerAddresses(),
                   cluster.security(Rights.CLIENT),
-                  Abilities.needsFaultyClients(scenario) ? injector::addClient : null,
+                  DrillAbilities.needsFaultyClients(scenario) ? injector::addClient : null,
                   ClientSettings.DEFAULTS)) {
         load.followLogs(
             shape.managerAddresses(), cluster.security(Rights.OPERATOR), shape.partitions());
@@ -170,9 +170,10 @@ public final class Drill {
             ClusterLayout.LOOPBACK,
             0,
             0);
+    shape.warnIfCrowded(scenario.settings());
     Path file = Files.writeString(root.resolve("scenario.toml"), scenario.toToml());
 
-    boolean faulty = linkMbit > 0 || Abilities.needsFaultyProcesses(scenario);
+    boolean faulty = linkMbit > 0 || DrillAbilities.needsFaultyProcesses(scenario);
     Launch launch =
         options
             .over(Launch.of(scenario.settings()).withFaults(faulty))

@@ -76,7 +76,7 @@ final class Injector implements AutoCloseable {
       victims.put(process.place().machine(), drillProcess);
       sufferers.put(process.place().machine(), drillProcess.machineFaults);
       // A process that first read the file under load would take most of a second to obey it.
-      if (linkMbit > 0 || Abilities.needsFaultyProcesses(scenario)) {
+      if (linkMbit > 0 || DrillAbilities.needsFaultyProcesses(scenario)) {
         drillProcess.machineFaults.publish();
       }
     }

@@ -1,5 +1,7 @@
 package dev.understudy.cli.incident;
 
+import static dev.understudy.env.Nanos.MILLISECOND;
+
 import dev.understudy.node.Timing;
 import dev.understudy.process.NodeStart;
 import dev.understudy.protocol.NodeIds;
@@ -31,7 +33,6 @@ import java.util.stream.Stream;
  * returns in the same boot may have been paused or cut off, and becomes an {@code isolate} here.
  */
 public final class Incident {
-  private static final long MILLISECOND = 1_000_000;
   private static final long LEAD_MILLIS = 2_000;
   private static final long AFTERMATH_MILLIS = 15_000;
 

@@ -1,5 +1,7 @@
 package dev.understudy.cli.load;
 
+import static dev.understudy.env.Nanos.SECOND;
+
 import dev.understudy.cli.backup.CallLine;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Operations;
@@ -48,7 +50,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes a scenario's clients through the phases of a load, on real loops. */
 public final class LoadRun implements AutoCloseable {
-  private static final long SECOND = 1_000_000_000;
   private static final long CONNECT_SECONDS = 30;
 
   private final Scenario scenario;

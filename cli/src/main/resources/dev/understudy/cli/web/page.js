@@ -209,7 +209,7 @@ function showStatus(status, activity, place) {
   byId("warnings").replaceChildren(...status.warnings.map((text) => element("p", "banner warn", text)));
   showFigures(status, activity);
   showTable("loads", "Busiest nodes", LOAD, activity?.busiest_nodes ?? [], status.nodes_up);
-  showTable("largest", "Largest partitions", LARGEST, activity?.largest ?? []);
+  showTable("largest", "Largest partitions and streams", LARGEST, activity?.largest ?? []);
   showRacks(status.racks, place);
   showTable("unavailable", "Unavailable partitions", PARTITION, status.unavailable_partitions, status.unavailable);
   showTable("under-replicated", "Under-replicated partitions", PARTITION, status.under_replicated_partitions, status.under_replicated);

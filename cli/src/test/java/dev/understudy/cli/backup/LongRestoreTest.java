@@ -57,7 +57,7 @@ class LongRestoreTest {
     Set<byte[]> savedKeys = new TreeSet<>(Arrays::compareUnsigned);
     Stream.generate(() -> anyKey(random)).limit(60).forEach(savedKeys::add);
     List<String> rows = new ArrayList<>();
-    try (LongSequel sequel = new LongSequel(HandmadeArchive.START, new byte[0], bytes)) {
+    try (SpilledChanges sequel = new SpilledChanges(HandmadeArchive.START, new byte[0], bytes)) {
       for (int left = random.nextInt(300); left > 0; left--) {
         Changes changes = new Changes();
         byte[] group = group(random.nextInt(5));
@@ -118,7 +118,7 @@ class LongRestoreTest {
 
     public static void main(String[] arguments) throws IOException {
       try (SavedBackup backup = new SavedBackup(Path.of(arguments[0]));
-          LongSequel sequel = new LongSequel(HandmadeArchive.START, new byte[0], 6 << 20)) {
+          SpilledChanges sequel = new SpilledChanges(HandmadeArchive.START, new byte[0], 6 << 20)) {
         while (sequel.nextIndex() <= backup.lastIndex(0)) {
           sequel.apply(backup.readFrom(0, sequel.nextIndex()).get(0));
         }

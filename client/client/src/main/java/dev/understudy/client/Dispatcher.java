@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Dispatcher implements NodeConnection.Listener {
 
-  /** A connection loses nothing, but a relay may. */
-  private static final long RESEND_AFTER_NANOS = 3_000_000_000L;
-
   private static final int MAX_REISSUES = 3;
 
   private static final String BEHIND_FAILURE = "an earlier call on this key failed";
@@ -207,7 +204,7 @@ final class Dispatcher implements NodeConnection.Listener {
     // A link that is leaving would send nothing again, and close before the answer came.
     if (link != null
         && !link.isLeaving()
-        && now - oldest.sentNanos >= links.pace.beyondUsual(RESEND_AFTER_NANOS)
+        && now - oldest.sentNanos >= links.pace.beyondUsual(CallMessage.RESEND_NANOS)
         && link.isDrained()
         && !link.mayBeBehindLargeMessages(oldest, lane.relayed, now)) {
       env.reached("client resends an unanswered call");

@@ -1,5 +1,6 @@
 package dev.understudy.client;
 
+import dev.understudy.protocol.Write;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -49,19 +50,8 @@ public record RequestId(long client, long sequence, long issuedMillis) {
     }
   }
 
-  /**
-   * The first so many bits, at most 62, of what tells the ids of one millisecond apart. A maker
-   * that counts makes them rise, and any other draws them at random.
-   */
-  public long placeInMillisecond(int bits) {
-    boolean isUuid = sequence >>> 12 == issuedMillis;
-    return isUuid
-        ? (sequence << 52 | client << 2 >>> 12) >>> (64 - bits)
-        : sequence & ((1L << bits) - 1);
-  }
-
   @Override
   public String toString() {
-    return Long.toHexString(client) + "-" + sequence + "-" + issuedMillis;
+    return Write.idText(client, sequence, issuedMillis);
   }
 }

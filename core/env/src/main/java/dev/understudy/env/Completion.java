@@ -18,4 +18,22 @@ public interface Completion {
       }
     };
   }
+
+  /** Is to be given to two operations, and passes on the first failure once both have ended. */
+  static Completion afterBoth(Completion done) {
+    return new Completion() {
+      private boolean hasOneEnded;
+      private @Nullable IOException earlier;
+
+      @Override
+      public void onComplete(@Nullable IOException failure) {
+        if (hasOneEnded) {
+          done.onComplete(earlier == null ? failure : earlier);
+        } else {
+          hasOneEnded = true;
+          earlier = failure;
+        }
+      }
+    };
+  }
 }

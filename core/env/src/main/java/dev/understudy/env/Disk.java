@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * run in the lane that they name.
  */
 public interface Disk {
+  /** The pause before background work tries again what the disk has failed to do. */
+  long RETRY_NANOS = Nanos.SECOND;
+
   /** How much of its end a {@link #openSequential sequential} file may have written again. */
   int OVERLAP_BYTES = 64;
 
@@ -58,10 +61,11 @@ public interface Disk {
     BULK,
     /** For what frees the disk store's memory, since writes wait once that is full. */
     FLUSH,
-    /**
-     * For the disk store's list of files and the log's seal, whose steps would each wait their turn
-     * elsewhere.
-     */
-    MANIFEST
+    /** For the disk store's list of files, whose steps would each wait their turn elsewhere. */
+    MANIFEST,
+    /** For the log's seal, for which each commit on a single machine waits. */
+    SEAL,
+    /** For a short step that would otherwise add its syncs to a row of them on another lane. */
+    SIDE
   }
 }

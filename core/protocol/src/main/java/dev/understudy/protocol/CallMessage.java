@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What clients and nodes say to each other. A tag is the client's, and comes back unchanged. */
 public sealed interface CallMessage {
+  /**
+   * A client sends an unanswered call again by then. A connection loses nothing, but a relay may.
+   */
+  long RESEND_NANOS = 3_000_000_000L;
+
   /** The outcome of one attempt. */
   enum Status {
     /** The body is the service's result. */

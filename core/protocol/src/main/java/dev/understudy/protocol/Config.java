@@ -46,6 +46,8 @@ public record Config(
     long forcedAt,
     @Nullable OfStream stream)
     implements AboutPartition {
+  private static final int MOST_NAMED_RUNS = 8;
+
   /** That of a partition which has a log to itself. */
   public Config(
       int partition,
@@ -422,5 +424,23 @@ public record Config(
       }
     }
     return new Route(version, primary.node(), replicas);
+  }
+
+  /** How many partitions it governs. */
+  public int partitionCount() {
+    return stream == null ? 1 : partitions().size();
+  }
+
+  /** Names it for an operator, who knows only of partitions. */
+  public String name() {
+    if (stream == null) {
+      return "partition " + partition;
+    }
+    // One that was gathered may have thousands of runs.
+    PartitionRanges all = partitions();
+    return all.runs().size() <= MOST_NAMED_RUNS
+        ? "stream %d (partitions %s)".formatted(partition, all)
+        : "stream %d (%d partitions between %d and %d)"
+            .formatted(partition, all.size(), all.first(), all.at(all.size() - 1));
   }
 }

@@ -55,7 +55,7 @@ final class ReleasedFormats {
     return FirstConfig.CODEC.decode(in).upgraded();
   }
 
-  /** Up to 31de97cf, a term's first entry had them negated in place of its elapsed time. */
+  /** Up to release 0.4, a term's first entry had them negated in place of its elapsed time. */
   static @Nullable IdRules idRules(long elapsed) {
     return elapsed < 0 ? new IdRules((int) -elapsed, elapsed <= -SECOND_RULES) : null;
   }

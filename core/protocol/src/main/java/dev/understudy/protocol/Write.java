@@ -79,7 +79,11 @@ public record Write(
     boolean isUuid = sequence >>> 12 == issuedMillis;
     return isUuid
         ? new UUID(issuedMillis << 16 | 0x7000 | (sequence & 0xFFF), client).toString()
-        : Long.toHexString(client) + "-" + sequence + "-" + issuedMillis;
+        : idText(client, sequence, issuedMillis);
+  }
+
+  public static String idText(long client, long sequence, long issuedMillis) {
+    return Long.toHexString(client) + "-" + sequence + "-" + issuedMillis;
   }
 
   @Override

@@ -8,7 +8,7 @@ import java.util.List;
  * A service on a store, with the version of its code. That matters only for the calls in the first
  * release's logs, which every replica must run with the same code.
  */
-public record NamedService(Service service, long version) implements Service {
+public record NamedService(Service service, long version) implements ForwardingService {
   public static long versionOf(Service any) {
     return any instanceof NamedService named ? named.version : Versions.UNNAMED;
   }
@@ -34,26 +34,6 @@ public record NamedService(Service service, long version) implements Service {
   }
 
   @Override
-  public byte[] keyOf(byte[] bytes, int offset, int length) {
-    return service.keyOf(bytes, offset, length);
-  }
-
-  @Override
-  public boolean isSeveral() {
-    return service.isSeveral();
-  }
-
-  @Override
-  public boolean hasKeyState() {
-    return service.hasKeyState();
-  }
-
-  @Override
-  public String methodOf(byte[] bytes, int offset, int length) {
-    return service.methodOf(bytes, offset, length);
-  }
-
-  @Override
   public byte[] schema() {
     return description().encode();
   }
@@ -61,10 +41,5 @@ public record NamedService(Service service, long version) implements Service {
   @Override
   public Schema description() {
     return service.description().withVersions(List.of(version));
-  }
-
-  @Override
-  public Gate gate(byte[] enabledSchema, int partitions) {
-    return service.gate(enabledSchema, partitions);
   }
 }

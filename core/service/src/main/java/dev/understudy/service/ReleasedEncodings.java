@@ -17,7 +17,7 @@ public final class ReleasedEncodings {
     return Results.lengthWithoutMessage(result);
   }
 
-  /** A result as the releases before 31de97cf gave it. */
+  /** A result as the releases before 0.4 gave it. */
   public static byte[] earlierResult(Shape shape, byte[] result) {
     return Results.asEarlierReleases(shape, result);
   }

@@ -3,7 +3,7 @@ package dev.understudy.service;
 /** A heap service's machine as the converter of released data needs it. */
 public interface ReleasedMachine {
   /**
-   * Says whether what comes next was logged before 31de97cf. Callers and the log have what that
+   * Says whether what comes next was logged before release 0.4. Callers and the log have what that
    * release gave, so it must come out the same.
    */
   void repeatEarlierRelease(boolean repeats);

@@ -59,7 +59,7 @@ final class ServiceFactory {
   /** Its parameters that make later calls. */
   private final List<ParameterizedType> callers = new ArrayList<>(0);
 
-  /** Whose codecs a call gets: this build's, those of 31de97cf, or those from before that. */
+  /** Whose codecs a call gets: this build's, those of release 0.4, or those from before that. */
   enum Rules {
     PRESENT,
     RELEASED,

@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What {@code save} and {@code load} can lose without changing the content: the order within the
- * collections of an instance's fields, and their kinds. 31de97cf saved it beside the state, and it
- * is given back to the instance that loads it. That counts only if all fields then equal those that
- * were saved, so nobody need know whether an answer shows the loss.
+ * collections of an instance's fields, and their kinds. Release 0.4 saved it beside the state, and
+ * it is given back to the instance that loads it. That counts only if all fields then equal those
+ * that were saved, so nobody need know whether an answer shows the loss.
  */
 @SuppressWarnings("unchecked") // A collection gets back only its own items.
 public final class CollectionOrder {

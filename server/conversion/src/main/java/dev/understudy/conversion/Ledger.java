@@ -17,7 +17,7 @@ final class Ledger {
   /** The digest of a state that cannot be saved. */
   private static final int UNSAVED = 1;
 
-  /** The same from 6434e623, which could save less. */
+  /** The same from release 0.3, which could save less. */
   private static final int EARLIER_UNSAVED = 0;
 
   private static final Codec<Saved> CODEC = Records.codec(Saved.class);

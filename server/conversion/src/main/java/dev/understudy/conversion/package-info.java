@@ -1,5 +1,5 @@
 /**
- * Converts what a heap service stored up to release 31de97cf, when every replica ran every call:
+ * Converts what a heap service stored up to release 0.4, when every replica ran every call:
  * checkpoints of the saved state, and the calls logged behind them.
  *
  * <p>Only a primary runs those calls again, and it must get what the log says that callers got. It

@@ -51,7 +51,7 @@ final class Session extends ChannelInboundHandlerAdapter
   private boolean isAbandoned;
 
   /** Null while the connection takes commands. */
-  private @Nullable Farewell farewell;
+  private @Nullable GracefulClose farewell;
 
   Session(EpollSocketChannel channel, SocketGroup loop, Duration deafness) {
     this.channel = channel;
@@ -118,12 +118,12 @@ final class Session extends ChannelInboundHandlerAdapter
 
   @Override
   public void dropInput(boolean afterNonsense) {
-    farewell = new Farewell(channel, env, afterNonsense);
+    farewell = new GracefulClose(channel, env, afterNonsense);
   }
 
   @Override
   public void close() {
-    Farewell ending = Objects.requireNonNull(farewell);
+    GracefulClose ending = Objects.requireNonNull(farewell);
     channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(written -> ending.onAllWritten());
   }
 

@@ -119,7 +119,11 @@ final class StubCluster implements AutoCloseable {
 
     /** Ends as REFUSED in the client, as it would after 30 s without a primary. */
     void refuse() {
-      answer(Status.INVALID, "no".getBytes(UTF_8));
+      refuseWith("no");
+    }
+
+    void refuseWith(String objection) {
+      answer(Status.INVALID, objection.getBytes(UTF_8));
     }
 
     private void answer(Status status, byte[] body) {

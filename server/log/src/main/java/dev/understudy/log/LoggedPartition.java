@@ -67,6 +67,9 @@ final class LoggedPartition implements PartitionLog {
   /** Whether it is on the list of commit points to be stored. */
   boolean commitQueued;
 
+  /** Whether it has been removed for good, and nobody has asked for it since. */
+  boolean isUnwanted;
+
   long unreadIndex;
 
   @Nullable EntryId endBeforeDamage;
@@ -421,6 +424,11 @@ final class LoggedPartition implements PartitionLog {
 
   boolean exists() {
     return damaged || note.length > 0 || !shape.isUntouched();
+  }
+
+  /** Whether nothing on the disk, or on its way there, needs this object. */
+  boolean mayBeForgotten() {
+    return isUnwanted && !exists() && !queued && durableIndex() >= 0 && isNoteDurable();
   }
 
   boolean holds(Entry entry) {

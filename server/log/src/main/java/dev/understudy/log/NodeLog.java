@@ -35,6 +35,12 @@ public interface NodeLog {
   void remove(int partition);
 
   /**
+   * The same for a number that is not expected again. Nobody may write through a {@link
+   * PartitionLog} of it that was got before, since that object goes too.
+   */
+  void removeForGood(int number);
+
+  /**
    * Resets a partition's log, but keeps what it held in place of any log shelved before. All of
    * that must be durable. No entry is copied, and a crash keeps both changes or neither.
    */

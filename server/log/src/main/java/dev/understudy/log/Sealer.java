@@ -44,7 +44,7 @@ final class Sealer {
     byte[] bytes = new Seal(log.self().disk(), log.writer.position()).toBytes();
     Completion done = failure -> onWritten(served, failure);
     if (file == null) {
-      SmallFiles.replace(env.disk(), Disk.Lane.MANIFEST, Seal.FILE, bytes, done);
+      SmallFiles.replace(env.disk(), Disk.Lane.SEAL, Seal.FILE, bytes, done);
     } else {
       file.writeAndSync(0, bytes, bytes.length, done);
     }
@@ -56,7 +56,7 @@ final class Sealer {
       return;
     }
     if (file == null) {
-      file = env.disk().open(Seal.FILE, Disk.Lane.MANIFEST);
+      file = env.disk().open(Seal.FILE, Disk.Lane.SEAL);
     }
     warned = false;
     served.forEach(Runnable::run);

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +68,7 @@ public final class SharedLog implements NodeLog {
   private boolean savingIdentity;
   private boolean identityStale;
   private int newestSynced;
+  private boolean hasUnwanted;
 
   /**
    * Recovers the log, or formats an empty directory. It halts the process if the directory is not
@@ -201,6 +203,7 @@ public final class SharedLog implements NodeLog {
       known = new LoggedPartition(this, partition);
       add(known);
     }
+    known.isUnwanted = false;
     return known;
   }
 
@@ -209,6 +212,25 @@ public final class SharedLog implements NodeLog {
     observer.onRemoved(partition);
     clear(partition);
     removeShelved(partition);
+  }
+
+  @Override
+  public void removeForGood(int number) {
+    remove(number);
+    Stream.of(number, number | LoggedPartition.SHELF)
+        .map(partitions::get)
+        .filter(Objects::nonNull)
+        .forEach(each -> each.isUnwanted = true);
+    hasUnwanted = true;
+  }
+
+  /** It moves the others up in {@link #all}, so no walk over that may be under way. */
+  void forgetUnwanted() {
+    if (hasUnwanted) {
+      inOrder.removeIf(LoggedPartition::mayBeForgotten);
+      partitions.values().removeIf(LoggedPartition::mayBeForgotten);
+      hasUnwanted = inOrder.stream().anyMatch(each -> each.isUnwanted);
+    }
   }
 
   @Override

@@ -85,7 +85,7 @@ final class Trimmer {
     this.given = settings;
     this.settings = settings;
     int visits = Math.max(1, settings.segmentBytes() / SEGMENT_BYTES_PER_VISIT);
-    slicedWalk = new SlicedWalk(log.env, Math.min(SlicedWalk.USUAL_STRETCH, visits));
+    slicedWalk = new SlicedWalk(log.env::schedule, Math.min(SlicedWalk.USUAL_STRETCH, visits));
   }
 
   /** A new segment has begun, or a second has passed without one. */
@@ -164,6 +164,7 @@ final class Trimmer {
     overdue = reviewing;
     if (!reviewing) {
       reviewing = true;
+      log.forgetUnwanted();
       reviewOldest();
     }
   }

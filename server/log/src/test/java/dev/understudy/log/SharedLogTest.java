@@ -4,7 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNotSame;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.protocol.Mark;
@@ -64,6 +66,26 @@ class SharedLogTest {
     host.machine.powerLoss();
     assertEquals(List.of(1), host.open().log().partitions());
     assertEquals(40, host.partition(1).durableIndex());
+  }
+
+  @Test
+  void aLogThatIsRemovedForGoodLeavesTheHeapUnlessItIsAskedForAgain() {
+    List.of(1, 2).forEach(number -> host.append(number, 3));
+    host.sync();
+    PartitionLog ended = host.partition(1);
+    List.of(1, 2).forEach(host.log()::removeForGood);
+    PartitionLog revived = host.partition(2);
+    for (int batch = 0; batch < 20; batch++) {
+      host.append(3, 100);
+      host.settle();
+    }
+    assertNotSame(ended, host.partition(1));
+    assertSame(revived, host.partition(2));
+
+    host.append(2, 1);
+    host.sync();
+    host.machine.powerLoss();
+    assertEquals(List.of(2, 3), host.open().log().partitions());
   }
 
   @Test

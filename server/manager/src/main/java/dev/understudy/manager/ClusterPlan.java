@@ -45,6 +45,9 @@ public record ClusterPlan(
 
   private static final int LEAST_STREAMS_PER_LOOP = 4;
 
+  /** A failure changes each of them, and docs/streams.md has what that costs. */
+  private static final int MOST_LONE_REPLICAS_PER_LOOP = 20_000;
+
   public ClusterPlan {
     require("partitions", partitions, 1, MAX_PARTITIONS);
     require("replicas", replicas, 1, MAX_REPLICAS);
@@ -83,6 +86,23 @@ public record ClusterPlan(
   public static long streamsFor(long loops, int wantedPerLoop) {
     return Math.min(
         wantedPerLoop * loops, Math.max(ENOUGH_STREAMS, LEAST_STREAMS_PER_LOOP * loops));
+  }
+
+  /** Present if so many loops would have too many of its partitions, and none is in a stream. */
+  public Optional<String> warningOfCrowding(int loops) {
+    long each = (long) partitions * Math.min(replicas, loops) / loops;
+    if (streams > 0 || each <= MOST_LONE_REPLICAS_PER_LOOP) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        ("each loop holds %d partitions without streams, and with over %d a failure can stall writes"
+                + " for a minute. Create the cluster on the disk store with the settings streams=%d"
+                + " and regroup=%d, or restart its managers with the latter. See docs/streams.md")
+            .formatted(
+                each,
+                MOST_LONE_REPLICAS_PER_LOOP,
+                usualStreams(partitions, loops),
+                STREAMS_PER_LOOP));
   }
 
   /** How many configurations it begins with: one for each stream, or else for each partition. */

@@ -157,7 +157,7 @@ public final class Node {
 
   /** What a call has done to this process that only a restart mends, if anything. */
   public @Nullable ProcessDamage processDamage() {
-    return running == null ? null : running.state.ailment();
+    return running == null ? null : running.state.processDamage();
   }
 
   /** Whether it owes no copy that it could get now, and nothing here keeps it from serving. */
@@ -431,7 +431,7 @@ public final class Node {
                   : parts.clock().undisputedMillis(millis));
       parts.clock().onTick(options.timing().tickNanos());
       replicas = new Replicas(parts, budget, bootNanos, version, provenBoots, this::onRouteChanged);
-      balancer = new PrimaryBalancer(replicas.host);
+      balancer = new PrimaryBalancer(replicas.host, replicas.dueTurns);
       Schema own = service.description();
       startWorkFor(own);
       startWorkFor(Schema.decode(schema));
@@ -457,6 +457,8 @@ public final class Node {
       }
       setVersion();
       calls.setMeter(meter);
+      // A former replays its log only if there is room.
+      watchSpace();
       replicas.assign(configs);
       // Nodes that start together should not all beat together.
       env.schedule(env.random().nextLong(options.timing().tickNanos()), tick);
@@ -540,14 +542,18 @@ public final class Node {
               .with(consumers == null ? List.of() : consumers.lags());
     }
 
-    private void onTick() {
-      env.schedule(options.timing().tickNanos(), tick);
-      parts.clock().onTick(options.timing().tickNanos());
+    private void watchSpace() {
       if (state
           .space()
           .onTick(parts.clock().turnNanos(), options.loops(), parts.switchboard().level())) {
         parts.managers().reportSoon();
       }
+    }
+
+    private void onTick() {
+      env.schedule(options.timing().tickNanos(), tick);
+      parts.clock().onTick(options.timing().tickNanos());
+      watchSpace();
       Objects.requireNonNull(balancer).onTick();
       Objects.requireNonNull(replicas).onTick(health());
       Objects.requireNonNull(calls).onTick();

@@ -74,7 +74,9 @@ public final class ManagerCommand implements Callable<Integer> {
 
   private @Nullable ClusterPlan plan(Settings settings) {
     if (init && nodes != null && partitions != null) {
-      return Tuning.plan(settings, partitions, replicas, nodes);
+      ClusterPlan plan = Tuning.plan(settings, partitions, replicas, nodes);
+      plan.warningOfCrowding(nodes).ifPresent(text -> System.err.println("Warning: " + text));
+      return plan;
     }
     if (init || nodes != null || partitions != null) {
       throw new IllegalArgumentException("--init, --nodes and --partitions go together");

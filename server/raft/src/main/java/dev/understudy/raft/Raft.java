@@ -130,7 +130,8 @@ public interface Raft {
 
   /** Whether an objection to a change ends by itself, so that asking again will do. */
   static boolean isPassing(String objection) {
-    return objection.equals(Seating.BUSY) || objection.equals(Seating.HANDING_OVER);
+    return objection.equals(MembershipChanges.BUSY)
+        || objection.equals(MembershipChanges.HANDING_OVER);
   }
 
   /**

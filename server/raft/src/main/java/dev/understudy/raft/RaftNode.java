@@ -220,11 +220,11 @@ final class RaftNode implements Raft {
     return replica != null && replica.counts() ? replica.disk() : 0;
   }
 
-  private String changeSeats(Function<Seating, String> change) {
+  private String changeSeats(Function<MembershipChanges, String> change) {
     Leader leader = announcedLeadership();
     return replica == null || leader == null
         ? NOT_LEADER
-        : change.apply(new Seating(replica, leader));
+        : change.apply(new MembershipChanges(replica, leader));
   }
 
   private @Nullable Leader announcedLeadership() {

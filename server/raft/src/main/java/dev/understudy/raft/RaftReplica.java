@@ -422,7 +422,7 @@ final class RaftReplica implements RaftLinks.Listener {
       notifySoon();
     }
     if (leader != null) {
-      new Seating(this, leader).maintain();
+      new MembershipChanges(this, leader).maintain();
       leader.tick();
     }
     snapshots.takeIfDue(

@@ -15,8 +15,6 @@ final class RaftSnapshots {
   /** What {@link #expectedPosition} says while no block can be taken. */
   static final long BUSY = -1;
 
-  private static final long RETRY_NANOS = 1_000_000_000;
-
   private final RaftReplica replica;
   private final Replicated state;
   private RaftSnapshot current;
@@ -178,6 +176,6 @@ final class RaftSnapshots {
   private void onFailed(IOException failure) {
     replica.env.log(Environment.Level.WARN, "cannot write a snapshot: " + failure.getMessage());
     writing = null;
-    retryAtNanos = replica.env.nanos() + RETRY_NANOS;
+    retryAtNanos = replica.env.nanos() + Disk.RETRY_NANOS;
   }
 }

@@ -1,4 +1,4 @@
-/** Moves the states that releases up to 31de97cf kept in RocksDB into the disk store. */
+/** Moves the states that releases up to 0.4 kept in RocksDB into the disk store. */
 @NullMarked
 package dev.understudy.rocks;
 

@@ -1,5 +1,7 @@
 package dev.understudy.settings;
 
+import static dev.understudy.env.Nanos.MILLISECOND;
+
 import dev.understudy.log.LogSettings;
 import dev.understudy.manager.ClusterPlan;
 import dev.understudy.manager.ManagerOptions;
@@ -13,7 +15,6 @@ import dev.understudy.workload.scenario.Settings;
 
 /** Turns the {@code [settings]} of a scenario into the product's own, for real processes too. */
 public final class Tuning {
-  private static final long MILLISECOND = 1_000_000;
 
   private Tuning() {}
 

@@ -88,7 +88,7 @@ public interface NodeState {
   long stalledNanos();
 
   /** What a call has done to this process that only a restart mends, if anything. */
-  @Nullable ProcessDamage ailment();
+  @Nullable ProcessDamage processDamage();
 
   /** Reports how long a live write took to commit or sync, which sets the pace of copies. */
   void observeWriteLatency(long nanos);
@@ -105,9 +105,9 @@ public interface NodeState {
     return space().use();
   }
 
-  Holdbacks holdbacks();
+  HeldBackPartitions holdbacks();
 
-  BlockedKeys jams();
+  BlockedKeys blockedKeys();
 
   /** The copies that are being received. */
   List<CopyProgress> copies();

@@ -8,26 +8,19 @@ import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.Role;
-import dev.understudy.protocol.wire.Levels;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.NamedService;
 import dev.understudy.service.Service;
-import dev.understudy.service.Versions;
-import dev.understudy.service.schema.CodeHistory;
-import dev.understudy.service.schema.Schema;
 import dev.understudy.state.copy.Copies;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.HeapConverter;
 import dev.understudy.state.engine.Host;
-import dev.understudy.state.engine.Owner;
-import dev.understudy.state.ids.Mode;
 import dev.understudy.state.ids.Modes;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.mail.BlockedKeys;
 import dev.understudy.state.memory.MemoryEngine;
 import dev.understudy.state.runs.RunEngine;
-import dev.understudy.state.streams.PartitionRepair;
 import dev.understudy.state.streams.StreamEngine;
 import dev.understudy.state.work.ProcessDamage;
 import java.util.ArrayList;
@@ -62,31 +55,20 @@ public final class NodeStates implements NodeState {
   private final int idWindowMillis;
   private final long mostIdBytes;
   private final AtomicLong idBytes = new AtomicLong();
-  private final Map<Integer, PartitionHandle> partitions = new HashMap<>();
-  private final Modes modes = new Modes();
-  private volatile Role role = Role.UNKNOWN;
-  private final BlockedKeys blockedKeys;
+  final Map<Integer, PartitionHandle> partitions = new HashMap<>();
+  final Modes modes = new Modes();
+  private final EngineEvents events = new EngineEvents(this);
+  final BlockedKeys blockedKeys;
   final Switchboard switchboard;
-  private final Holdbacks holdbacks = new Holdbacks();
+  final HeldBackPartitions holdbacks = new HeldBackPartitions();
 
   /** Null with the memory store. */
   private final @Nullable RegroupedStates regrouped;
 
-  private final List<Listener> listeners = new ArrayList<>(1);
-
-  /** The cluster that the states found at the start name, or 0. */
-  private long clusterOfStates;
+  final List<Listener> listeners = new ArrayList<>(1);
 
   /** Whether this version of a store service is the one that wrote the first release's logs. */
   final boolean mayRunLoggedCalls;
-
-  private volatile boolean mayHoldLaterRows;
-  private volatile List<String> enabledServices = List.of();
-  private volatile CodeHistory codeHistory = CodeHistory.NONE;
-  private long enabledVersion = Versions.UNNAMED;
-  private volatile int partitionCount;
-  private LongSupplier clusterTime = () -> 0;
-  private volatile LongUnaryOperator undisputedTime = LongUnaryOperator.identity();
 
   /**
    * Finds the durable states and makes them agree with the log, without loading any.
@@ -143,7 +125,7 @@ public final class NodeStates implements NodeState {
     mayRunLoggedCalls = settings.wasLoggedBy(ownVersion);
     idWindowMillis = settings.idWindowMillis();
     mostIdBytes = settings.idBytes();
-    Host host = new Host(env, service, settings, observer, new EngineEvents());
+    Host host = new Host(env, service, settings, observer, events);
     engine =
         store == null ? new MemoryEngine(host) : new StreamEngine(new RunEngine(host, store), log);
 
@@ -159,7 +141,12 @@ public final class NodeStates implements NodeState {
     fetcher = into -> Copies.ofParts(env, switchboard, into, settings.copy());
     copies =
         new Copies(
-            env, switchboard, new Transfers(), settings.copy(), settings.ballastBytes(), observer);
+            env,
+            switchboard,
+            new StateTransfers(this),
+            settings.copy(),
+            settings.ballastBytes(),
+            observer);
   }
 
   @Override
@@ -169,8 +156,8 @@ public final class NodeStates implements NodeState {
 
   /** A directory that has lost its log would otherwise take them into any cluster. */
   private void joinClusterOfStates(Runnable then) {
-    if (log.cluster() == 0 && clusterOfStates != 0) {
-      log.join(clusterOfStates, log.epoch(), then);
+    if (log.cluster() == 0 && events.clusterOfStates != 0) {
+      log.join(events.clusterOfStates, log.epoch(), then);
     } else {
       then.run();
     }
@@ -191,7 +178,7 @@ public final class NodeStates implements NodeState {
         partitions.put(partition, handle);
       }
       if (handle.hasAnyState()) {
-        handle.reconcile();
+        FoundStates.reconcile(handle, this);
       }
     }
     if (regrouped != null && (!streams.isEmpty() || regrouped.held().findAny().isPresent())) {
@@ -282,32 +269,23 @@ public final class NodeStates implements NodeState {
 
   @Override
   public void onSchema(byte[] enabledSchema) {
-    Schema enabled = Schema.decode(enabledSchema);
-    mayHoldLaterRows = !enabled.lineage().codecs().isEmpty();
-    codeHistory = enabled.lineage();
-    enabledServices = enabled.addedServices();
-    if (!usesStore && enabledVersion != enabled.version()) {
-      enabledVersion = enabled.version();
-      holdbacks.onNewVersion();
-    }
+    events.onSchema(enabledSchema);
   }
 
   @Override
-  public BlockedKeys jams() {
+  public BlockedKeys blockedKeys() {
     return blockedKeys;
   }
 
   @Override
-  public Holdbacks holdbacks() {
+  public HeldBackPartitions holdbacks() {
     return holdbacks;
   }
 
   @Override
   public void onRegistered(
       int partitions, LongSupplier wallMillis, LongUnaryOperator undisputedMillis) {
-    undisputedTime = undisputedMillis;
-    partitionCount = partitions;
-    clusterTime = wallMillis;
+    events.onRegistered(partitions, wallMillis, undisputedMillis);
   }
 
   @Override
@@ -351,8 +329,8 @@ public final class NodeStates implements NodeState {
   }
 
   @Override
-  public @Nullable ProcessDamage ailment() {
-    return engine.ailment();
+  public @Nullable ProcessDamage processDamage() {
+    return engine.processDamage();
   }
 
   @Override
@@ -396,12 +374,12 @@ public final class NodeStates implements NodeState {
 
   @Override
   public void onRole(Role next) {
-    role = next;
+    events.role = next;
   }
 
   @Override
   public Role role() {
-    return role;
+    return events.role;
   }
 
   @Override
@@ -424,245 +402,12 @@ public final class NodeStates implements NodeState {
     listeners.add(listener);
   }
 
+  /** Any thread may tell. */
+  void onIdsChanged(long bytes) {
+    idBytes.addAndGet(bytes);
+  }
+
   void onReady(int partition) {
     listeners.forEach(listener -> listener.onReady(partition));
-  }
-
-  private final class EngineEvents implements Host.Events {
-    @Override
-    public void onNotStored() {
-      log.makeRoom();
-    }
-
-    @Override
-    public BlockedKeys jams() {
-      return blockedKeys;
-    }
-
-    @Override
-    public Owner owner() {
-      return new Owner(log.cluster() == 0 ? clusterOfStates : log.cluster(), log.self().node());
-    }
-
-    @Override
-    public boolean admits(Owner found, String where) {
-      if (found.cluster() == 0) {
-        return true;
-      }
-      clusterOfStates = clusterOfStates == 0 ? found.cluster() : clusterOfStates;
-      if (!found.equals(owner())) {
-        env.halt(
-            "%s was written by %s, but this directory belongs to %s. Put the directory's own back, or"
-                    .formatted(where, found, owner())
-                + " move this one away, so that the node copies its partitions from the others.");
-      }
-      return found.equals(owner());
-    }
-
-    @Override
-    public long wallMillis() {
-      return clusterTime.getAsLong();
-    }
-
-    @Override
-    public int partitions() {
-      return partitionCount;
-    }
-
-    @Override
-    public int level() {
-      return switchboard.level();
-    }
-
-    @Override
-    public boolean mayHoldLaterRows() {
-      return mayHoldLaterRows;
-    }
-
-    @Override
-    public long undisputedMillis(long wallMillis) {
-      return undisputedTime.applyAsLong(wallMillis);
-    }
-
-    @Override
-    public Holdbacks holdbacks() {
-      return holdbacks;
-    }
-
-    @Override
-    public CodeHistory lineage() {
-      return codeHistory;
-    }
-
-    @Override
-    public boolean isEnabled(String service) {
-      return level() >= Levels.THIRD && enabledServices.contains(service);
-    }
-
-    @Override
-    public long enabledVersion() {
-      return enabledVersion;
-    }
-
-    @Override
-    public Role role() {
-      return role;
-    }
-
-    @Override
-    public void onLongCall(int partition, long nanos) {
-      listeners.forEach(listener -> listener.onLongCall(partition, nanos));
-    }
-
-    @Override
-    public void onMode(int partition, Mode mode) {
-      modes.set(partition, mode);
-    }
-
-    @Override
-    public void onIdsChanged(long bytes) {
-      idBytes.addAndGet(bytes);
-    }
-
-    @Override
-    public boolean hasTooManyIds() {
-      return NodeStates.this.hasTooManyIds();
-    }
-
-    @Override
-    public void onReady(int partition) {
-      NodeStates.this.onReady(partition);
-    }
-
-    @Override
-    public void onDurable(int partition, Position position, long costBytes) {
-      partition(partition).onDurable(position, costBytes);
-    }
-
-    @Override
-    public void onHealth(int partition, @Nullable Stop stop) {
-      if (stop == null) {
-        env.log(
-            Environment.Level.INFO, "The rows of partition " + partition + " can be read again.");
-      } else if (stop.lasts()) {
-        raiseDamage(partition, stop.reason());
-      } else {
-        env.log(Environment.Level.WARN, "In partition " + partition + ", " + stop.reason());
-      }
-      onReady(partition);
-    }
-
-    @Override
-    public void onCheckpointSpoilt(int partition) {
-      partition(partition).checkpointAnew();
-    }
-
-    private void raiseDamage(int partition, String reason) {
-      env.reached("state is damaged");
-      env.log(
-          Environment.Level.ALARM,
-          "The state of partition " + partition + " is damaged, and needs a full copy: " + reason);
-    }
-
-    @Override
-    public void onDamaged(int partition, String reason) {
-      raiseDamage(partition, reason);
-      boolean countedOn = !partition(partition).isShelved();
-      if (engine instanceof StreamEngine) {
-        partition(partition).abandon();
-      } else {
-        // A damaged checkpoint has been set aside.
-        partition(partition).drop();
-      }
-      if (countedOn) {
-        listeners.forEach(listener -> listener.onDamaged(partition));
-      }
-    }
-  }
-
-  private final class Transfers implements Snapshots {
-    @Override
-    public void export(int partition, long minIndex, Consumer<@Nullable Export> then) {
-      PartitionHandle handle = holderOf(partition);
-      if (handle == null) {
-        then.accept(null);
-      } else if (handle.partition == partition) {
-        handle.export(minIndex, then);
-      } else {
-        new StreamPartition(handle, partition).export(minIndex, then);
-      }
-    }
-
-    /** A backup, and a mending of rows, name a partition although it is in a stream. */
-    private @Nullable PartitionHandle holderOf(int number) {
-      return partitions.get(
-          engine instanceof StreamEngine streams ? streams.numberOf(number) : number);
-    }
-
-    @Override
-    public void exportPart(
-        int partition, long minIndex, byte[] part, Consumer<@Nullable Export> then) {
-      PartitionHandle handle = holderOf(partition);
-      if (handle == null) {
-        then.accept(null);
-      } else {
-        handle.exportPart(partition, minIndex, part, then);
-      }
-    }
-
-    @Override
-    public boolean hasRoomForCopy(int partition, long bytes, long allBytes) {
-      return space.hasRoomToCopy(bytes, allBytes)
-          || (bytes < partition(partition).storedBytes() && space.hasRoomToShrink(allBytes));
-    }
-
-    @Override
-    public void reserve(long allBytes) {
-      engine.reserve(allBytes);
-    }
-
-    @Override
-    public void onImported(long bytes) {
-      space.onImported(bytes);
-    }
-
-    @Override
-    public byte @Nullable [] wantedPart(int partition) {
-      PartitionRepair repair = partition(partition).partitionRepair();
-      return repair == null ? null : repair.wantedPart();
-    }
-
-    @Override
-    public @Nullable Held held(int partition) {
-      return partition(partition).differences().held();
-    }
-
-    @Override
-    public boolean keepsChangesFor(int partition, long minIndex, Held held) {
-      PartitionHandle handle = partitions.get(partition);
-      return handle != null && handle.differences().areKeptFor(minIndex, held);
-    }
-
-    @Override
-    public void exportDifference(
-        int partition, long minIndex, Held held, Consumer<@Nullable Export> then) {
-      partition(partition).differences().export(minIndex, held, then);
-    }
-
-    @Override
-    public @Nullable Import startDifference(int partition, long index, long term, long baseIndex) {
-      return partition(partition).differences().startImport(new Position(index, term), baseIndex);
-    }
-
-    @Override
-    public Import startImport(int partition, long index, long term) {
-      Position position = new Position(index, term);
-      PartitionRepair repair = partition(partition).partitionRepair();
-      evictFor(partition);
-      return repair != null
-          ? repair.startImport(position)
-          : engine.startImport(
-              partition, position, built -> partition(partition).install(built, position));
-    }
   }
 }

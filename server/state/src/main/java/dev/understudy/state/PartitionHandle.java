@@ -1,6 +1,7 @@
 package dev.understudy.state;
 
 import dev.understudy.env.Address;
+import dev.understudy.env.Disk;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
@@ -26,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * A partition's state across its lives: it exists, is dropped or shelved, and comes back by a copy.
  */
 final class PartitionHandle implements PartitionState, HeapConverter.Owner {
-  private static final long RETRY_NANOS = 1_000_000_000;
   private static final long BUSY_NANOS = 10_000_000;
 
   private final NodeStates node;
@@ -89,7 +89,7 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
   }
 
   /** Whether parts of a stream's state are ahead of the rest, and its log cannot make up for it. */
-  private boolean isTorn() {
+  boolean isTorn() {
     Position ahead = node.engine.ahead(partition);
     return ahead != null && !ahead.isIn(ownLog());
   }
@@ -194,8 +194,7 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
     if (live instanceof Converting old) {
       old.giveWayToCopy();
     } else if (partitionRepair() != null) {
-      node.copies.cancel(partition);
-      endPartitionRepair();
+      cancelCopy();
     }
   }
 
@@ -204,7 +203,8 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
     return live instanceof StreamState stream ? stream.repair() : null;
   }
 
-  private void endPartitionRepair() {
+  private void cancelCopy() {
+    node.copies.cancel(partition);
     if (live instanceof StreamState stream) {
       stream.endRepair();
     }
@@ -366,8 +366,7 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
   @Override
   public void cancelRepair() {
     if (exists()) {
-      node.copies.cancel(partition);
-      endPartitionRepair();
+      cancelCopy();
     }
     if (awaitsRepair) {
       awaitsRepair = false;
@@ -447,8 +446,7 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
   @Override
   public void recover() {
     stopKeepingChanges();
-    node.copies.cancel(partition);
-    endPartitionRepair();
+    cancelCopy();
     if (shelved) {
       node.env.reached("an operator goes back to a shelved state");
       if (node.log.shelved(partition) != null) {
@@ -473,7 +471,7 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
             node.onReady(partition);
           } else {
             node.env.schedule(
-                RETRY_NANOS,
+                Disk.RETRY_NANOS,
                 () -> {
                   erasures--;
                   finishErasing(then);
@@ -537,8 +535,7 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
     if (shelved && recoverableEnd() != null) {
       recover();
     }
-    node.copies.cancel(partition);
-    endPartitionRepair();
+    cancelCopy();
     awaitsRepair = false;
     if (durable != null && node.isStream(partition)) {
       // The engine must know that it holds its partitions, even if it has yet to apply anything.
@@ -581,21 +578,19 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
 
   /** Another stream has taken its partitions, but for any that are in that state. */
   void passOn(@Nullable LiveState remainder) {
-    stopKeepingChanges();
     if (remainder == null) {
       live = null;
       durable = null;
       checkpointBytes = 0;
       close();
-    } else if (durable != null) {
-      live = remainder;
+    } else {
+      replaceLive(durable == null ? live : remainder);
     }
   }
 
   /** It has that state from its parents, whose logs make it durable. */
   void begin(LiveState inherited, Position base) {
-    stopKeepingChanges();
-    live = inherited;
+    replaceLive(inherited);
     durable = base;
   }
 
@@ -607,42 +602,7 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
     return shelved;
   }
 
-  /** Makes a state that was found at the start agree with the logs that were. */
-  void reconcile() {
-    long index = Objects.requireNonNull(durable).index();
-    PartitionLog old = node.log.shelved(partition);
-    boolean hasItsLog = old != null && index >= old.baseIndex();
-    if (index >= node.log.partition(partition).baseIndex()) {
-      node.log.removeShelved(partition);
-      if (givesWayToLog(durable)) {
-        shelveState();
-      } else {
-        alignLog();
-        if (isTorn()) {
-          shelveState();
-        }
-      }
-    } else if (index > 0 || hasItsLog) {
-      node.env.reached("a shelved state is found");
-      if (!hasItsLog) {
-        // A later state has been lost or erased. This one may yet be the last there is.
-        node.log.removeShelved(partition);
-      }
-      shelveState();
-    } else {
-      // A stand-in or learner has such a log. Whether a member has lost its state, the node knows.
-      drop();
-    }
-  }
-
-  /** Only a copy that is later than the log, where the two differ, shows that entries were void. */
-  private boolean givesWayToLog(Position copy) {
-    return !copy.isIn(currentLog)
-        && (copy.index() <= currentLog.committedIndex()
-            || copy.term() < currentLog.termAt(Math.min(copy.index(), currentLog.lastIndex())));
-  }
-
-  private void alignLog() {
+  void alignLog() {
     Position position = Objects.requireNonNull(durable);
     PartitionLog log = ownLog();
     if (!position.isIn(log)) {
@@ -689,10 +649,15 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
     }
   }
 
-  private void close() {
+  /** The changes that were kept are of no use for another state. */
+  private void replaceLive(@Nullable LiveState next) {
     stopKeepingChanges();
+    live = next;
+  }
+
+  private void close() {
     LiveState ended = live;
-    live = null;
+    replaceLive(null);
     lastCallIndex = 0;
     foreignCall = null;
     shelved = false;
@@ -751,7 +716,7 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
       log.checkpointed(position.index());
     }
     if (position.index() < lastCallIndex) {
-      node.env.schedule(RETRY_NANOS, this::saveCalls);
+      node.env.schedule(Disk.RETRY_NANOS, this::saveCalls);
     }
   }
 

@@ -32,7 +32,8 @@ public interface PartitionState extends ReplicatedState, PartitionCalls {
     /**
      * Comes before the outcome of a call that has had its turn at the worker.
      *
-     * @param diskNanos the time between its runs, while the rows that it missed were read
+     * @param diskNanos the time in which rows that it missed, or an earlier call of its key, were
+     *     read
      */
     default void onTimed(long runningNanos, long diskNanos, long endedNanos) {}
   }
@@ -75,5 +76,8 @@ public interface PartitionState extends ReplicatedState, PartitionCalls {
 
     /** The read waits for the disk, and later ones may be answered before it. */
     default void onParked() {}
+
+    /** Comes on the worker, before an {@code OVERLOADED} that is for want of room to fetch rows. */
+    default void onNoRoomToFetch() {}
   }
 }

@@ -1,7 +1,10 @@
 package dev.understudy.state;
 
+import static dev.understudy.env.Nanos.SECOND;
+
 import dev.understudy.env.Environment;
 import dev.understudy.env.Space;
+import dev.understudy.env.Throttle;
 import dev.understudy.log.NodeLog;
 import dev.understudy.protocol.Room;
 import dev.understudy.protocol.report.DiskUse;
@@ -18,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 public final class SpaceGauge {
   /** Begins the alarm of a node that has no {@link Room#ENOUGH}. */
   public static final String ALARM = "the disk is nearly full";
-
-  private static final long SECOND_NANOS = 1_000_000_000L;
 
   /** Room for a log that only takes deletes, and for what the store has yet to write. */
   private static final long LEAST_RESERVE_BYTES = 256 << 20;
@@ -40,9 +41,8 @@ public final class SpaceGauge {
   private static final long FASTEST_BYTES_PER_NANO = 10;
 
   /** The stores give a replica's space back within this time of its leaving. */
-  private static final long RECLAIM_NANOS = 60 * SECOND_NANOS;
+  private static final long RECLAIM_NANOS = 60 * SECOND;
 
-  private static final long ALARM_GAP_NANOS = 60 * SECOND_NANOS;
   private static final int MOST_LISTED = 16;
   private static final Comparator<Size> LARGEST_FIRST =
       Comparator.comparingLong(Size::bytes).reversed().thenComparing(Size::partition);
@@ -55,6 +55,7 @@ public final class SpaceGauge {
   private Room room = Room.ENOUGH;
   private @Nullable Space space;
   private long reserveBytes;
+  private List<Size> largest = List.of();
 
   /** Since the last reading. Small copies come and go many times between two. */
   private long importedBytes;
@@ -62,7 +63,7 @@ public final class SpaceGauge {
   private volatile boolean isShort;
   private int loops = 1;
   private long readAtNanos;
-  private long alarmAtNanos;
+  private final Throttle alarms = Throttle.ofAlarms();
   private long reclaimedAtNanos;
 
   /** What a replica took on the disk for each byte that the engine counted, when last known. */
@@ -89,14 +90,14 @@ public final class SpaceGauge {
     importedBytes = 0;
     Room before = room;
     if (now == null) {
-      readAtNanos = nowNanos + SECOND_NANOS / 10;
+      readAtNanos = nowNanos + SECOND / 10;
       room = Room.ENOUGH;
       isShort = false;
       return room != before;
     }
     long free = now.freeBytes();
-    long pauseNanos = Math.min(SECOND_NANOS, free / FASTEST_BYTES_PER_NANO);
-    readAtNanos = nowNanos + Math.max(SECOND_NANOS / 10, pauseNanos);
+    long pauseNanos = Math.min(SECOND, free / FASTEST_BYTES_PER_NANO);
+    readAtNanos = nowNanos + Math.max(SECOND / 10, pauseNanos);
     log.fitBeside(free / loops);
     reserveBytes = reserveOf(now.usedBytes() * loops, free);
     isShort = free < 2 * reserveBytes;
@@ -104,8 +105,7 @@ public final class SpaceGauge {
       engine.giveBackSpace();
     }
     room = roomWith(free, level);
-    if (room != Room.ENOUGH && before == Room.ENOUGH && nowNanos >= alarmAtNanos) {
-      alarmAtNanos = nowNanos + ALARM_GAP_NANOS;
+    if (room != Room.ENOUGH && before == Room.ENOUGH && alarms.lets(nowNanos)) {
       env.log(
           Environment.Level.ALARM,
           "%s: less than its reserve of %d MB is free. Add nodes, delete data or enlarge it"
@@ -168,23 +168,20 @@ public final class SpaceGauge {
     reclaimedAtNanos = env.nanos() + RECLAIM_NANOS;
   }
 
-  /** The replicas that the store counts most bytes for. */
+  /** The replicas that the store counts most bytes for, as of the latest {@link #use}, if any. */
   public List<Size> largest() {
-    return largestOf(sizes.get(), 0, 1);
+    return space == null ? largestOf(sizes.get()) : largest;
   }
 
-  private static List<Size> largestOf(List<Size> all, double aboveBytes, double scale) {
+  private static List<Size> largestOf(List<Size> all) {
     // Sorting thousands would stop the loop for milliseconds.
     PriorityQueue<Size> largest = new PriorityQueue<>(LARGEST_FIRST.reversed());
     for (Size each : all) {
-      if (each.bytes() > aboveBytes && largest.add(each) && largest.size() > MOST_LISTED) {
+      if (each.bytes() > 0 && largest.add(each) && largest.size() > MOST_LISTED) {
         largest.remove();
       }
     }
-    return largest.stream()
-        .sorted(LARGEST_FIRST)
-        .map(each -> new Size(each.partition(), (long) (scale * each.bytes())))
-        .toList();
+    return largest.stream().sorted(LARGEST_FIRST).toList();
   }
 
   /** Null unless the disk tells its space. */
@@ -204,7 +201,12 @@ public final class SpaceGauge {
       // Copies that had only begun may have lowered it, and no replica takes less than its rows.
       scale = Math.max(scale, Math.min(1, besideLog / weight));
     }
-    List<Size> largest = largestOf(counted, 2 * usual, scale);
+    largest = largestOf(counted);
+    List<Size> unusual =
+        largest.stream()
+            .filter(each -> each.bytes() > 2 * usual)
+            .map(each -> new Size(each.partition(), (long) (scale * each.bytes())))
+            .toList();
     // On a roomy disk, rows can stay in the log for long. A small one would have to save them.
     long onlyInLog = Math.max(0, Math.min(engine.bytesOnceSaved(), space.usedBytes()) - besideLog);
     return new DiskUse(
@@ -215,7 +217,7 @@ public final class SpaceGauge {
         Math.max(1, besideLog + onlyInLog + (space.freeBytes() - reserveBytes) / loops),
         (long) (scale * weight) + onlyInLog,
         counted.size(),
-        largest,
+        unusual,
         log.keepsTooMuch());
   }
 }

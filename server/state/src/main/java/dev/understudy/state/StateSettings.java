@@ -3,6 +3,7 @@ package dev.understudy.state;
 import dev.understudy.service.Versions;
 import dev.understudy.state.calls.CallLimits;
 import dev.understudy.state.copy.CopySettings;
+import java.util.function.Consumer;
 
 /**
  * How a node keeps its applied state.
@@ -53,107 +54,35 @@ public record StateSettings(
   }
 
   public StateSettings withBallastBytes(long bytes) {
-    return new StateSettings(
-        bytes,
-        idWindowMillis,
-        idBytes,
-        writeBackBytes,
-        cacheBytes,
-        copy,
-        calls,
-        loggedBy,
-        pageCacheBytes);
+    return with(draft -> draft.ballastBytes = bytes);
   }
 
   public StateSettings withIdWindowMillis(int millis) {
-    return new StateSettings(
-        ballastBytes,
-        millis,
-        idBytes,
-        writeBackBytes,
-        cacheBytes,
-        copy,
-        calls,
-        loggedBy,
-        pageCacheBytes);
+    return with(draft -> draft.idWindowMillis = millis);
   }
 
   public StateSettings withIdBytes(long bytes) {
-    return new StateSettings(
-        ballastBytes,
-        idWindowMillis,
-        bytes,
-        writeBackBytes,
-        cacheBytes,
-        copy,
-        calls,
-        loggedBy,
-        pageCacheBytes);
+    return with(draft -> draft.idBytes = bytes);
   }
 
   public StateSettings withWriteBackBytes(long bytes) {
-    return new StateSettings(
-        ballastBytes,
-        idWindowMillis,
-        idBytes,
-        bytes,
-        cacheBytes,
-        copy,
-        calls,
-        loggedBy,
-        pageCacheBytes);
+    return with(draft -> draft.writeBackBytes = bytes);
   }
 
   public StateSettings withCacheBytes(long bytes) {
-    return new StateSettings(
-        ballastBytes,
-        idWindowMillis,
-        idBytes,
-        writeBackBytes,
-        bytes,
-        copy,
-        calls,
-        loggedBy,
-        pageCacheBytes);
+    return with(draft -> draft.cacheBytes = bytes);
   }
 
   public StateSettings withPageCacheBytes(long bytes) {
-    return new StateSettings(
-        ballastBytes,
-        idWindowMillis,
-        idBytes,
-        writeBackBytes,
-        cacheBytes,
-        copy,
-        calls,
-        loggedBy,
-        bytes);
+    return with(draft -> draft.pageCacheBytes = bytes);
   }
 
   public StateSettings withCopy(CopySettings settings) {
-    return new StateSettings(
-        ballastBytes,
-        idWindowMillis,
-        idBytes,
-        writeBackBytes,
-        cacheBytes,
-        settings,
-        calls,
-        loggedBy,
-        pageCacheBytes);
+    return with(draft -> draft.copy = settings);
   }
 
   public StateSettings withCalls(CallLimits limits) {
-    return new StateSettings(
-        ballastBytes,
-        idWindowMillis,
-        idBytes,
-        writeBackBytes,
-        cacheBytes,
-        copy,
-        limits,
-        loggedBy,
-        pageCacheBytes);
+    return with(draft -> draft.calls = limits);
   }
 
   public boolean wasLoggedBy(long version) {
@@ -161,15 +90,33 @@ public record StateSettings(
   }
 
   public StateSettings withLoggedBy(String version) {
+    return with(draft -> draft.loggedBy = version);
+  }
+
+  private StateSettings with(Consumer<Draft> change) {
+    Draft draft = new Draft();
+    change.accept(draft);
     return new StateSettings(
-        ballastBytes,
-        idWindowMillis,
-        idBytes,
-        writeBackBytes,
-        cacheBytes,
-        copy,
-        calls,
-        version,
-        pageCacheBytes);
+        draft.ballastBytes,
+        draft.idWindowMillis,
+        draft.idBytes,
+        draft.writeBackBytes,
+        draft.cacheBytes,
+        draft.copy,
+        draft.calls,
+        draft.loggedBy,
+        draft.pageCacheBytes);
+  }
+
+  private final class Draft {
+    long ballastBytes = ballastBytes();
+    int idWindowMillis = idWindowMillis();
+    long idBytes = idBytes();
+    long writeBackBytes = writeBackBytes();
+    long cacheBytes = cacheBytes();
+    CopySettings copy = copy();
+    CallLimits calls = calls();
+    String loggedBy = loggedBy();
+    long pageCacheBytes = pageCacheBytes();
   }
 }

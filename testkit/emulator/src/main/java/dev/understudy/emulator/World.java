@@ -31,7 +31,7 @@ public final class World implements AutoCloseable {
 
   final Hardware hardware;
   final Fabric fabric;
-  final Mailroom mailroom;
+  final DeferredActions mailroom;
   Monitor monitor = new Monitor() {};
   @Nullable Breakpoint breakpoint;
   boolean tracing;
@@ -64,7 +64,7 @@ public final class World implements AutoCloseable {
     fabric = new Fabric(hardware);
     shards = new Shard[threads == 1 ? 1 : threads * SHARDS_PER_THREAD];
     Arrays.setAll(shards, i -> new Shard());
-    mailroom = new Mailroom(threads == 1 ? 1 : threads * LANES_PER_THREAD);
+    mailroom = new DeferredActions(threads == 1 ? 1 : threads * LANES_PER_THREAD);
     roundThreads = new RoundThreads(threads);
   }
 

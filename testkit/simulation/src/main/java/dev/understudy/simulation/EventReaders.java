@@ -1,5 +1,7 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.env.Nanos.MILLISECOND;
+
 import dev.understudy.api.Cursor;
 import dev.understudy.client.Client;
 import dev.understudy.client.FeedCursor;
@@ -34,7 +36,6 @@ import org.jspecify.annotations.Nullable;
 final class EventReaders {
   private static final int READERS_A_CLIENT = 8;
   private static final int BUSY_KEYS = 6;
-  private static final long MILLISECOND = 1_000_000;
 
   private final EventsInOrder checker;
   private final Verdicts verdicts;

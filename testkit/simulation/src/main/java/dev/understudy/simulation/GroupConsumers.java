@@ -1,5 +1,7 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.env.Nanos.MILLISECOND;
+
 import dev.understudy.client.Client;
 import dev.understudy.client.groups.GroupReader;
 import dev.understudy.client.groups.GroupReader.Taken;
@@ -29,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupConsumers {
   private static final String GROUP = "pushes";
-  private static final long MILLISECOND = 1_000_000;
 
   private final GroupDeliveries checker;
   private final EventType type;

@@ -88,6 +88,27 @@ class BalanceByWaitTest {
   }
 
   @Test
+  void callsThatOutlastedAnAbsenceDoNotKeepPrimariesFromTheNode() {
+    try (BusyFleet fleet = new BusyFleet(1, 6)) {
+      Story story = fleet.story;
+      int away = story.config("u0").primary().node();
+      // The read sees a write that is not yet committed, so its answer waits for that.
+      story.nodes().stream().filter(node -> node != story.node(away)).forEach(Machine::pause);
+      story.client.send("append", "u0", "hello");
+      story.client.send("unread", "u0");
+      story.run(ofMillis(20));
+      story.node(away).isolate();
+      story.nodes().forEach(Machine::resume);
+      story.run(ofSeconds(8));
+      story.node(away).rejoin();
+      story.await(() -> fleet.held(away) == 3 * BusyFleet.EVEN_SHARE);
+
+      story.run(ofSeconds(5));
+      assertTrue(fleet.led(away) >= BusyFleet.EVEN_SHARE / 2, fleet.led(away) + " came back");
+    }
+  }
+
+  @Test
   void aColdNodeThatReplaysMuchIsNotGivenUp() {
     try (BusyFleet fleet = new BusyFleet(1, 6)) {
       fleet.story.run(ofSeconds(15));
@@ -101,12 +122,14 @@ class BalanceByWaitTest {
     }
   }
 
-  @Test
-  void aNodeGetsNoPrimaryFromAPeerWithWhichItHasYetToCatchUp() {
+  /** With few users, it is a member of the other partitions long before it has caught up. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 150})
+  void aNodeGetsNoPrimaryFromAPeerWithWhichItHasYetToCatchUp(int writesForEachUser) {
     try (Story story = new Story(1, "fleet.partitions", 600, "fleet.disk_mb_s", 20)) {
       story.stop(0, Machine::kill);
       for (int user = 0; user < 3000; user++) {
-        story.client.send("append", "u" + user / 10, "m".repeat(20_000));
+        story.client.send("append", "u" + user / writesForEachUser, "m".repeat(20_000));
         story.run(ofMillis(3));
       }
       story.start(0);

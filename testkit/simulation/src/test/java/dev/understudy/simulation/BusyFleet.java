@@ -19,12 +19,13 @@ import java.util.stream.IntStream;
 final class BusyFleet implements AutoCloseable {
   static final int EVEN_SHARE = 20;
 
-  private static final long WRITES_A_NODE = 100;
-
   final Story story;
 
   /** Whether the stream flows. */
   boolean loaded = true;
+
+  /** In a second. */
+  long writesForEachNode = 100;
 
   /** By user, the part of a write's wait that does not count. */
   private final Map<String, Long> owedNanos = new HashMap<>();
@@ -36,6 +37,11 @@ final class BusyFleet implements AutoCloseable {
   private long longestNanos;
 
   BusyFleet(long seed, int nodes) {
+    this(seed, nodes, "settings.cpu_write", "600us");
+  }
+
+  /** Takes the price of what keeps the nodes busy. */
+  BusyFleet(long seed, int nodes, String setting, String price) {
     this.nodes = nodes;
     users = new String[EVEN_SHARE * nodes];
     story =
@@ -49,8 +55,8 @@ final class BusyFleet implements AutoCloseable {
             3,
             "fleet.partitions",
             users.length,
-            "settings.cpu_write",
-            "600us",
+            setting,
+            price,
             "settings.cpu_message",
             "100us");
     for (int user = 0; user < 20 * users.length; user++) {
@@ -119,7 +125,7 @@ final class BusyFleet implements AutoCloseable {
   }
 
   private void write() {
-    story.client.env.schedule(1_000_000_000 / (WRITES_A_NODE * nodes), this::write);
+    story.client.env.schedule(1_000_000_000 / (writesForEachNode * nodes), this::write);
     if (!loaded) {
       return;
     }

@@ -134,6 +134,22 @@ class ConsumerGroupsTest {
     assertTrue(heir.got.stream().map(Got::id).toList().containsAll(held));
   }
 
+  @Test
+  void aKeyThatTwoPrimariesGaveToANewHandlerGoesOnAfterAFailure() {
+    begin(Herald.Lasting.class, 1, GroupSettings.DEFAULTS);
+    rig.call("tell", "ann", "first", 1);
+    TestConsumer consumer = consume(newMachine(), Kind.HANDLER);
+    consumer.fails = event -> consumer.got.size() == 1;
+    // A new reader gathers for a while before it hands anything over.
+    rig.world.runFor(ofMillis(50));
+    assertEquals(List.of(), consumer.got);
+    rig.nodes.get(rig.primary()).kill();
+    rig.call("tell", "ann", "second", 1);
+    rig.run(5);
+
+    assertEquals(List.of("first", "first", "second"), consumer.valuesOf("ann"));
+  }
+
   @ParameterizedTest
   @EnumSource(Kind.class)
   void aFailingEventHoldsUpNoOtherKeyAndIsSetAside(Kind kind) {

@@ -424,6 +424,42 @@ class DamagedRowsTest {
     }
   }
 
+  /** The peer is too far behind for the log, and must not bring an older value back. */
+  @Test
+  void aLostRootIsMadeGoodByAPeerThatWaitsForACopy() {
+    try (Story story = storyWithColdRows()) {
+      int last = story.primary();
+      List<Integer> others = story.backups();
+      story.stop(others.get(0), Machine::kill);
+      story.client.send("append", HIT, "later").result();
+      IntStream.range(0, 600).forEach(unused -> story.client.send("append", "few", "z").result());
+      story.run(ofSeconds(70));
+      story.wipe(others.get(1));
+      story.stop(last, Machine::kill);
+      spoilRootAbove(story, last, HIT);
+
+      NODES.forEach(story::start);
+      story.run(ofSeconds(30));
+
+      story.awaitWhole(3);
+      assertEquals(1, story.count(logged(Level.WARN, "damaged rows back")));
+      USERS.forEach(user -> assertServed(story, user));
+      assertEquals(3L, story.client.send("append", HIT, "last").result());
+    }
+  }
+
+  /** Every sector from that user's message to the end of its file goes bad. */
+  static void spoilRootAbove(Story story, int node, String user) {
+    Drive drive = harmed(story, node);
+    for (String file : runsOn(drive)) {
+      byte[] bytes = drive.read(file);
+      int at = new String(bytes, StandardCharsets.ISO_8859_1).indexOf(bodyOf(user));
+      for (; at >= 0 && at < bytes.length; at += 16) {
+        drive.flipBit(file, at);
+      }
+    }
+  }
+
   /** A file ends with a run's root and its request ids, which every call needs. */
   @ParameterizedTest
   @CsvSource({

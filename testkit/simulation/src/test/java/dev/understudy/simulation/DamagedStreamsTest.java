@@ -14,6 +14,7 @@ import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,7 +89,32 @@ class DamagedStreamsTest {
   }
 
   @Test
+  void aPrimaryThatHasLostARootBecomesWholeBesideADamagedPeer() {
+    try (Story story = story()) {
+      int first = story.primary();
+      List<Integer> others = story.backups();
+      DamagedRowsTest.spoilRootAbove(story, first, "u7");
+      DamagedRowsTest.spoil(story, others.get(0), "u8", false);
+
+      story.run(ofSeconds(200));
+
+      assertEveryReplicaIsSound(story);
+    }
+  }
+
+  @Test
   void requestIdsThatTheLastMemberHasLostStopOnlyTheirPartition() {
+    // The first block of a file has the ids of its lowest partition.
+    assertFewPartitionsStop(length -> 10);
+  }
+
+  @Test
+  @ExpectedToFail(value = "a shard shares each run's root", with = "were refused")
+  void soDoesTheEndOfAFile() {
+    assertFewPartitionsStop(length -> length - 10);
+  }
+
+  private static void assertFewPartitionsStop(IntUnaryOperator placeByLength) {
     try (Story story = story()) {
       int last = story.primary();
       story.backups().forEach(story::wipe);
@@ -96,14 +122,14 @@ class DamagedStreamsTest {
       story.run(ofSeconds(70));
       story.stop(last, Machine::kill);
       var drive = DamagedRowsTest.harmed(story, last);
-      DamagedRowsTest.runsOn(drive).forEach(file -> drive.flipBit(file, 10));
+      DamagedRowsTest.runsOn(drive)
+          .forEach(file -> drive.flipBit(file, placeByLength.applyAsInt(drive.read(file).length)));
       DamagedRowsTest.dropParity(drive);
       story.start(last);
       // A partition reads its request ids at its first call, which waits until it is given up.
       IntStream.range(0, 100).forEach(number -> story.client.send("list", "busy" + number, 1));
       story.run(ofSeconds(70));
 
-      // Only the first block of each file is hit, which has the ids of its lowest partition.
       int refused = 0;
       for (int number = 0; number < 100; number++) {
         StoryClient.Pending call = story.client.send("append", "busy" + number, "on");

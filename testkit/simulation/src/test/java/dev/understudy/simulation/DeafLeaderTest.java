@@ -117,6 +117,31 @@ class DeafLeaderTest {
     }
   }
 
+  /** A write is under way, so that the third member owes an ack. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 100, 600})
+  void norCanTheyLeaveItOutOfAStream(long laterMillis) {
+    try (Story story =
+        new Story(1, "settings.store", "disk", "fleet.partitions", 12, "settings.streams", 3)) {
+      story.client.append("first");
+      Machine leader = story.managers().get(story.cluster.managerLeader());
+      List<Machine> holders =
+          List.of(story.node(story.primary()), story.node(story.backups().get(0)));
+      int healthy = story.backups().get(1);
+      List<Machine> rest = new ArrayList<>(story.managers());
+      rest.remove(leader);
+      rest.add(story.node(healthy));
+      story.world.cut(holders, rest);
+      story.world.after(
+          Duration.ofMillis(laterMillis), () -> story.world.cutOneWay(rest, List.of(leader)));
+      StoryClient.Pending second = story.client.sendAppend("second");
+      story.run(Duration.ofMillis(20));
+      story.world.cut(holders, List.of(story.client.machine));
+      second.result();
+      assertEquals(List.of("first", "second"), story.client.bodies());
+    }
+  }
+
   private static void assertGoesOnThroughASplit(Story story, long laterMillis) {
     Machine leader = story.managers().get(story.cluster.managerLeader());
     List<Machine> holders =

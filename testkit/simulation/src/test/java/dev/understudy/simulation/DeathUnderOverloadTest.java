@@ -10,10 +10,12 @@ import dev.understudy.emulator.Machine;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Other clients' backlogs are older than a failure, and must not keep a light client waiting. */
+@Order(0)
 class DeathUnderOverloadTest {
   /** Nearly twice what these nodes take. */
   private static final int CALLS_EACH_MILLI = 100;

@@ -179,6 +179,37 @@ class DiskSpaceTest {
     }
   }
 
+  /** Its log has more rows than fit beside it. */
+  @Test
+  void soDoesOneThatStopsBeforeItHasStoredItsLastWrites() {
+    try (Story story =
+        new Story(
+            1,
+            "settings.store",
+            "disk",
+            "fleet.partitions",
+            12,
+            "settings.segment_bytes",
+            "256KB",
+            "settings.checkpoint_bytes",
+            "4MB")) {
+      story.nodes().forEach(node -> node.drive().resize(DISK_BYTES));
+      sendForUsers(story, 0, 200, "append", "x".repeat(50_000));
+      story.run(Duration.ofSeconds(70));
+      sendForUsers(story, 200, 250, "append", "x".repeat(50_000));
+      story.stop(2, Machine::kill);
+      leave(story, 2, 0.05);
+      List.of(0, 1).forEach(node -> leave(story, node, 0.4));
+      sendForUsers(story, 0, 170, "delete", 1L);
+      story.run(Duration.ofSeconds(70));
+
+      story.start(2);
+      story.run(Duration.ofSeconds(60));
+
+      assertTrue(story.configs().allMatch(config -> config.completeMembers() == 3));
+    }
+  }
+
   private static void sendForUsers(Story story, int from, int to, String method, Object argument) {
     for (int user = from; user < to; user++) {
       story.client.send(method, "u" + user, argument).result();

@@ -406,6 +406,34 @@ class ErasureTest {
   }
 
   @Test
+  void aDelayedWriteIsDroppedThoughThePrimarysClockIsBehindItsMakers() {
+    begin(InTables.class, false);
+    rig.call("note", "ann", "first", 1);
+    rig.world.machines().forEach(machine -> machine.clock().jump(Duration.ofMillis(-500)));
+    rig.world.runFor(Duration.ofMillis(200));
+    RequestId delayed = rig.newId();
+    rig.world.runFor(Duration.ofMillis(5));
+    erase("ann", false);
+
+    assertErased(rig.await(rig.send(delayed, "note", "ann", "secret", 1)));
+    assertEquals(1, rig.call("note", "ann", "anew", 1));
+  }
+
+  @Test
+  void aSecondErasureDoesNotPutTheMomentOfTheFirstBack() {
+    begin(InTables.class, false);
+    rig.call("note", "ann", "first", 1);
+    rig.world.machines().forEach(machine -> machine.clock().jump(Duration.ofMillis(-500)));
+    rig.world.runFor(Duration.ofMillis(200));
+    RequestId delayed = rig.newId();
+    rig.world.runFor(Duration.ofMillis(5));
+    erase("ann", false);
+    erase("ann", true);
+
+    assertErased(rig.await(rig.send(delayed, "note", "ann", "secret", 1)));
+  }
+
+  @Test
   void watchersHearOfItAndGetNoEventThatTheyHadMissed() {
     begin(InTables.class, false);
     Client client = newClient();

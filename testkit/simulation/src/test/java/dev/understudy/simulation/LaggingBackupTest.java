@@ -8,7 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
+import dev.understudy.marks.ExpectedToFail;
+import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -98,6 +101,61 @@ class LaggingBackupTest {
 
     longestOfWritesFor(ofMillis(200));
     assertEquals(second, story.primary());
+  }
+
+  /** Leaves the first backup out for its slow disk, and returns how many writes there then are. */
+  private int writeBesideASlowDisk() {
+    story.node(first).drive().slow(ofMillis(50));
+    longestOfWritesFor(ofSeconds(2));
+    assertNull(story.config().member(first));
+    return writes.count();
+  }
+
+  /** Returns how many writes `recover` finds on the first backup. */
+  private int loseTheOtherDisksAndRecover() {
+    story.stop(first, Machine::powerLoss);
+    List.of(primary, second).forEach(story::wipe);
+    story.node(first).drive().slow(Duration.ZERO);
+    List.of(0, 1, 2).forEach(story::start);
+    story.allowLossOfWhatIsNotOn(node -> node == first);
+    Recovery offer = new StoryOperator(story).recover();
+    assertTrue(offer.loss().contains("lost"), offer.loss());
+    return (int) story.client.append("after") - 1;
+  }
+
+  @Test
+  void itsDiskHasEveryWriteTwoSyncsLater() {
+    int saved = writeBesideASlowDisk();
+    story.run(ofMillis(110));
+    assertNull(story.config().member(first));
+    assertEquals(saved, loseTheOtherDisksAndRecover());
+  }
+
+  @Test
+  @ExpectedToFail(value = "a backup that is left out syncs later", with = "the very last writes")
+  void noWriteIsLostWithTwoDisksOfThree() {
+    int earlier = writeBesideASlowDisk();
+    longestOfWritesFor(ofMillis(110));
+    int kept = loseTheOtherDisksAndRecover();
+    assertTrue(kept >= earlier, "writes that it had time to sync");
+    assertEquals(writes.count(), kept, "the very last writes");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a backup that is left out cannot know that it has every write",
+      with = "no answer without a member")
+  void theThirdNodeServesWhileBothMembersAreAway() {
+    int saved = writeBesideASlowDisk();
+    story.run(ofMillis(110));
+    List.of(primary, second).forEach(node -> story.stop(node, Machine::kill));
+    StoryClient.Pending write = story.client.sendAppend("after");
+    story.run(Story.LIMIT);
+    boolean wasAnswered = write.outcome != null;
+
+    story.start(second);
+    assertEquals(saved + 1L, write.result());
+    assertTrue(wasAnswered, "no answer without a member");
   }
 
   @Test

@@ -4,11 +4,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Overloads whose writes set timers, and send messages to a few keys. */
+@Order(0)
 class LaterCallsUnderOverloadTest {
   @Test
   void writesAreQuickAgainWithinASecondAndNoRoleMoves() {

@@ -7,9 +7,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.TestFactory;
 
 /** Explored scenarios whose bugs showed with about one timing in ten. */
+@Order(0)
 class OpenFindsTest {
   @TestFactory
   Stream<DynamicTest> aDryRunSeesALearnerThatWasJustLetGo() {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.TestFactory;
  * Failures from exploration that have no story yet. A seed fits one build, so a rare failure is
  * looked for in enough seeds that any build shows it.
  */
+@Order(0)
 class OpenScenariosTest {
   @Test
   void aLastMemberThatNoNodeHearsGoesOnInTime() {

@@ -8,21 +8,16 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 
 /** Failures from exploration, as drawn. A change of timing can hide one without mending it. */
+@Order(0)
 class OpenSeedsTest {
   @Test
   void aTimerSetByARunThatARecoveryBringsBackIsNotBlamed() {
     assertHold(1_200_019_262, 1_200_035_530, 1_300_000_317);
-  }
-
-  @Test
-  @ExpectedToFail(value = "the archive stands still for 33 s", with = "the archive has stood still")
-  void anArchiveKeepsUpOverLinksThatLoseTwoPacketsInFive() {
-    // About one timing in 300 shows it, so the search starts at one that did.
-    assertNeverShows("the archive has stood still", 2_100_044_841, 2_100_045_181, 600);
   }
 
   @Test
@@ -45,7 +40,6 @@ class OpenSeedsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a yield passes for a lack of the state", with = "no copy in reach")
   void aWholeMemberBehindALossyLinkRaisesNoAlarm() {
     assertNeverShows("no copy in reach", 10_600_006_986L, 40);
   }
@@ -102,6 +96,11 @@ class OpenSeedsTest {
   }
 
   @Test
+  void anOverloadOfCallsThatSendMessagesMovesNoRole() {
+    assertNeverShows("reconfigurations is", 202_708_016_599L, 2);
+  }
+
+  @Test
   void noPartitionWaitsForANodeWhoseDiskHasStoppedForBeingFull() {
     assertHoldsWithOtherTimingsToo(4_200_404_292L);
   }
@@ -143,11 +142,7 @@ class OpenSeedsTest {
 
   /** Any other failure throws what no mark expects. */
   private static void assertNeverShows(String known, long drawn, int timings) {
-    assertNeverShows(known, drawn, drawn, timings);
-  }
-
-  private static void assertNeverShows(String known, long drawn, long first, int timings) {
-    Seeds.inOrder(first, timings, seed -> Map.entry(seed, violations(drawn, seed)))
+    Seeds.inOrder(drawn, timings, seed -> Map.entry(seed, violations(drawn, seed)))
         .forEach(
             found -> {
               if (!found.getValue().stream().allMatch(each -> each.contains(known))) {

@@ -93,6 +93,15 @@ class OperatedStreamsTest {
     }
   }
 
+  @Test
+  void theStatusNamesTheSettingsIfTooManyPartitionsAreAlone() {
+    try (Story story =
+        Story.withoutEvents(1, "fleet.racks", 1, "fleet.nodes", 1, "fleet.partitions", 20_001)) {
+      String warnings = new StoryOperator(story).status().warnings().toString();
+      assertTrue(warnings.contains("streams=16 and regroup=16"), warnings);
+    }
+  }
+
   /** Its managers cannot know their build or their store when they create it. */
   @Test
   void aClusterWhoseNodesCannotHoldStreamsDoesWithout() {

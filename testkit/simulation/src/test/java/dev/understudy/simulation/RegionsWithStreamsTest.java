@@ -2,8 +2,10 @@ package dev.understudy.simulation;
 
 import dev.understudy.workload.scenario.Scenario;
 import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Order;
 
 /** Every story of two clusters holds if their partitions are in streams, of any counts. */
+@Order(0)
 class RegionsWithStreamsTest {
   @Nested
   class Switches extends TwoRegionsTest {

@@ -416,6 +416,27 @@ class RegroupingTest {
     }
   }
 
+  /** A stream that has just moved has only the new load to show, and the others also the old. */
+  @Test
+  void aLoadThatRisesEverywhereDividesNothing() {
+    Object[] settings = {
+      "settings.store", "disk", "fleet.partitions", 60, "settings.streams", 6, "settings.regroup", 2
+    };
+    try (Story story = Story.withoutEvents(1, settings)) {
+      story.run(ofSeconds(10));
+      List<Integer> before = sizes(story);
+      story.stop(0, Machine::kill);
+      story.start(0);
+      for (int call = 0; call < 72_000; call++) {
+        story.client.send("unread", "u" + call % 600);
+        if (call % 120 == 0) {
+          story.run(Duration.ofMillis(10));
+          assertEquals(before, sizes(story));
+        }
+      }
+    }
+  }
+
   @Test
   void aPartitionThatIsDamagedOnEveryMemberIsDividedOut() {
     try (Story story =

@@ -13,13 +13,16 @@ import dev.understudy.service.call.TypedMethod;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What happens when machines are too slow for their share of a steady stream of writes. */
+@Order(0)
 class SaturationTest {
   private static final int NODES = 6;
   private static final int PARTITIONS = 240;
@@ -110,11 +113,13 @@ class SaturationTest {
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
   void aMachineThatIsFlatOutForAWhileStaysAMemberAndGetsItsPrimariesBack(long seed) {
     start(seed);
+    List<Config> before = configs();
     story.node(0).scaleProcessorTime(235);
     long waited = longestWaitMillis(6000);
     assertTrue(waited > 50, "the node was meant to fall behind");
     assertAtMost(600, waited);
     assertAtMost(100, longestWaitMillis(10_000));
+    assertItHasOnlyShedSince(before);
     story.node(0).scaleProcessorTime(100);
     story.await(() -> led(0) >= EVEN_SHARE * 6 / 7);
     assertEquals(0, story.count(Seen.decided(Event.Kind.NODE_SATURATED, Event.Kind.DISK_SLOW)));
@@ -124,8 +129,10 @@ class SaturationTest {
   void aMachineThatNoneCouldReplaceStaysAMemberUnlessItCrawlsForLong() {
     start(1, 3);
     story.nodes().forEach(node -> node.scaleProcessorTime(50));
+    List<Config> before = configs();
     story.node(0).scaleProcessorTime(250);
     assertTrue(longestWaitMillis(2000) > 400, "the node was meant to hold writes up");
+    assertItHasOnlyShedSince(before);
     story.node(0).scaleProcessorTime(50);
     story.run(Duration.ofSeconds(6));
     assertEquals(0, story.count(Seen.decided(Event.Kind.NODE_SATURATED, Event.Kind.DISK_SLOW)));
@@ -207,6 +214,17 @@ class SaturationTest {
     story.nodes().forEach(node -> node.scaleProcessorTime(800));
     story.run(Duration.ofSeconds(6));
     story.nodes().forEach(node -> node.scaleProcessorTime(100));
+  }
+
+  /** No partition has other members, and node 0 leads none that it did not. */
+  private void assertItHasOnlyShedSince(List<Config> before) {
+    List<Config> now = configs();
+    for (int partition = 0; partition < PARTITIONS; partition++) {
+      Config old = before.get(partition);
+      Config config = now.get(partition);
+      assertEquals(Set.copyOf(old.members()), Set.copyOf(config.members()));
+      assertTrue(old.primary().node() == 0 || config.primary().node() != 0, "it gained " + config);
+    }
   }
 
   private static void assertAtMost(long limit, long actual) {

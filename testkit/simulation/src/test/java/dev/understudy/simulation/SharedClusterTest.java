@@ -1,8 +1,10 @@
 package dev.understudy.simulation;
 
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
 /** Three services with the same keys and names keep every promise, and keep apart. */
+@Order(0)
 class SharedClusterTest {
   @Test
   void theCheckersHoldThroughARecovery() {

@@ -6,10 +6,12 @@ import dev.understudy.workload.report.Report;
 import dev.understudy.workload.scenario.Scenario;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The files in scenarios/ that are small enough for every build meet their own expectations. */
+@Order(0)
 class ShippedScenariosTest {
   @ParameterizedTest
   @CsvSource({"local-rack-loss, 1", "managers-down, 2", "last-replica, 3"})

@@ -163,6 +163,16 @@ class SlowHardwareTest {
             + fault("6s", "stall_disk", "primary:u0"));
   }
 
+  /** The log and the seal each take a sync, and each has one under way. */
+  @Test
+  void aSingleReplicasWritesDoNotWaitForItsStoresSyncs() {
+    run(
+        SLOW_DISKS
+            .formatted(1, "disk", "2KB")
+            .replace("nodes = 3", "nodes = 1\nreplicas = 1")
+            .replace("longest_write_wait_ms = 15_000", "write_p50_ms = 3300"));
+  }
+
   @Test
   void aStandInServesInTimeAfterARecovery() {
     recover(1, story -> story.nodes().forEach(node -> node.drive().slow(SYNC)));
@@ -255,6 +265,99 @@ class SlowHardwareTest {
         target = ["all", "clients"]
         loss = 0.1
         delay = "20ms"
+        """);
+  }
+
+  /**
+   * Each client has a connection of its own, and the archive takes all their writes through one.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "more than its connection carries",
+      with = "(?s)^(?!.*BROKEN: (?![^\\n]*the archive has stood still)).*BROKEN: ")
+  void anArchiveKeepsUpOverALinkThatLosesTwoPacketsInFive() {
+    run(
+        """
+        [fleet]
+        nodes = 1
+        replicas = 1
+        partitions = 1
+        [settings]
+        backup = true
+        [workload]
+        clients = 16
+        rate = 50
+        mix = { append = 1 }
+        body_bytes = [1000, 1000]
+        duration = "30s"
+        [[fault]]
+        at = "1s"
+        do = "bad_network"
+        target = "nodes"
+        loss = 0.4
+        delay = "20ms"
+        [expect]
+        unread_keys = 1_000_000
+        """);
+  }
+
+  /**
+   * The writes take half of the node's time, and the messages that they send more than the rest.
+   */
+  @Test
+  @ExpectedToFail(
+      value = "more calls than the node can run",
+      with = "(?s)^(?!.*BROKEN: (?!messages[^\\n]*has not arrived)).*BROKEN: ")
+  void aSlowNodesMessagesAllArriveWithinHalfAMinuteOfTheLastWrite() {
+    run(
+        """
+        [fleet]
+        nodes = 3
+        partitions = 1
+        [settings]
+        cpu_call = "50ms"
+        inbox_state = "own"
+        inbox_messages = true
+        [workload]
+        users = 2000
+        rate = 10
+        timeout = "30s"
+        mix = { append = 1 }
+        keep = 20
+        duration = "40s"
+        """);
+  }
+
+  @Test
+  @ExpectedToFail(value = "their repeats fill the client's link", with = ONLY_LONG_WAITS)
+  void largeWritesForADeadPartitionHoldUpNoOtherOnANarrowLink() {
+    run(
+        """
+        [fleet]
+        nodes = 3
+        replicas = 1
+        partitions = 35
+        network_mbit = 20
+        [workload]
+        users = 4
+        zipf = 0
+        clients = 1
+        rate = 3
+        mix = { unread = 3, append = 1 }
+        body_bytes = [16, 400000]
+        keep = 3
+        duration = "50s"
+        [expect]
+        unread_keys = 1_000_000
+        [[fault]]
+        at = "1s"
+        do = "power_loss"
+        target = "node:1"
+        [[fault]]
+        at = "2s"
+        do = "kill"
+        target = ["node:0", "node:2"]
+        for = "15s"
         """);
   }
 

@@ -59,6 +59,30 @@ class SlowMachineTest {
     }
   }
 
+  /** Peers that are 70% busy once made any queue look like chance. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void itIsAlsoRelievedBesideBusyPeers(long seed) {
+    try (BusyFleet fleet = new BusyFleet(seed, 9, "settings.cpu_call", "7ms")) {
+      fleet.story.node(0).scaleProcessorTime(190);
+      assertWaitsUnder(750, fleet, 2);
+      assertWaitsUnder(300, fleet, 2);
+    }
+  }
+
+  /** With quick calls, its own queue is kept short. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void soIsOneWhoseQueueStandsInItsClients(long seed) {
+    try (BusyFleet fleet = new BusyFleet(seed, 6, "settings.cpu_call", "700us")) {
+      fleet.writesForEachNode = 1000;
+      fleet.story.run(ofSeconds(1));
+      fleet.story.node(0).scaleProcessorTime(165);
+      assertWaitsUnder(1700, fleet, 4);
+      assertWaitsUnder(400, fleet, 1);
+    }
+  }
+
   @Test
   void oneThatFailsItsTryIsReplacedAndNoWriteWaitsForThat() {
     try (BusyFleet fleet = new BusyFleet(1, 6)) {

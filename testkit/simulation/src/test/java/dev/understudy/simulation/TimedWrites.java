@@ -25,6 +25,10 @@ final class TimedWrites {
     return Duration.ofNanos(longestNanos).toMillis();
   }
 
+  int count() {
+    return (int) written;
+  }
+
   private long now() {
     return story.node(0).trueNanos();
   }

@@ -12,11 +12,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Two clusters under faults. {@code -Dstandby.from=M -Dstandby.seeds=N} searches further. */
+@Order(0)
 class TwoRegionsTest extends RegionsStories {
   static LongStream seeds() {
     return LongStream.rangeClosed(

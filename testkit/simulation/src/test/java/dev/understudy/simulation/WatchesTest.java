@@ -402,7 +402,11 @@ class WatchesTest {
 
       WeakReference<FeedReader> feed = new WeakReference<>(once.feed);
       once.feed = null;
-      System.gc();
+      // The JVM skips a collection while another test's native call holds an array. No emulated
+      // time passes here, so a client that keeps the feed keeps it through all of them.
+      for (int tries = 0; tries < 20 && !feed.refersTo(null); tries++) {
+        System.gc();
+      }
       assertTrue(feed.refersTo(null));
     }
   }

@@ -30,10 +30,6 @@ final class Versions {
     long term() {
       return termOf(id);
     }
-
-    long bytes() {
-      return pieces.get(pieces.size() - 1).end();
-    }
   }
 
   private Versions() {}

@@ -9,6 +9,7 @@ import dev.understudy.service.consumers.SetAsideEvent;
 import dev.understudy.service.events.StoredEvent;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -49,6 +50,7 @@ public final class GroupReader {
   private @Nullable Timer round;
   private @Nullable Wait wait;
   private @Nullable Consumer<Receiver> ending;
+  private long answers;
   private boolean hasJoined;
   private long joinedNanos;
   private boolean hasLooked;
@@ -62,11 +64,15 @@ public final class GroupReader {
     public final int attempt;
     private final GroupLink link;
 
-    private Taken(ConsumerMessage.Delivery delivery, GroupLink link) {
+    /** Which of the nodes' answers brought it. */
+    private final long answer;
+
+    private Taken(ConsumerMessage.Delivery delivery, GroupLink link, long answer) {
       event = delivery.event();
       id = EventId.of(event);
       attempt = delivery.attempt();
       this.link = link;
+      this.answer = answer;
     }
 
     private boolean goesAlone() {
@@ -219,8 +225,9 @@ public final class GroupReader {
 
   private void onGiven(GroupLink from, ConsumerMessage.Given given) {
     asked.remove(from);
+    answers++;
     for (ConsumerMessage.Delivery delivery : given.deliveries()) {
-      held.add(new Taken(delivery, from));
+      held.add(new Taken(delivery, from, answers));
       all.onGave(from, held.getLast().id);
     }
     if (!given.losses().isEmpty()) {
@@ -301,11 +308,26 @@ public final class GroupReader {
   }
 
   private List<Taken> takeHeld(int most) {
-    List<Taken> events = new ArrayList<>(List.of(held.remove()));
-    while (!held.isEmpty() && mayFollow(events.get(events.size() - 1), events.size() < most)) {
-      events.add(held.remove());
-    }
+    List<Taken> events = new ArrayList<>();
+    Map<String, Long> answerOfKey = new HashMap<>();
+    do {
+      Taken next = held.remove();
+      events.add(next);
+      answerOfKey.put(next.event.key(), next.answer);
+    } while (!held.isEmpty()
+        && mayFollow(events.get(events.size() - 1), events.size() < most)
+        && !isGivenAgain(held.element(), answerOfKey));
     return events;
+  }
+
+  /**
+   * A handler passes over what follows a failure, and rejects only the failed event. That gives
+   * back nothing that another answer brought, as a new primary's, so the key would be held for
+   * good.
+   */
+  private boolean isGivenAgain(Taken next, Map<String, Long> answerOfKey) {
+    return kind == ConsumerMessage.Kind.HANDLER
+        && answerOfKey.getOrDefault(next.event.key(), next.answer) != next.answer;
   }
 
   /** A handler gets a key's events together, since it must pass over those behind a failure. */

@@ -184,12 +184,6 @@ public final class Decoder {
     return position - count;
   }
 
-  /** Whether what comes next is the same as that many bytes at an earlier position. */
-  public boolean repeats(int earlier, int count) {
-    return count <= remaining()
-        && Arrays.equals(bytes, earlier, earlier + count, bytes, position, position + count);
-  }
-
   /** Another decoder that goes on from here by itself. */
   public Decoder fork() {
     return new Decoder(bytes, position, remaining());

@@ -6,6 +6,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.env.Identity;
 import dev.understudy.env.Receiver;
 import dev.understudy.env.Rights;
+import dev.understudy.env.Throttle;
 import dev.understudy.protocol.Member;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -22,7 +23,6 @@ public final class Switchboard {
   private static final int KEPT_BUFFERS = 256;
   private static final int KEPT_LARGE_BUFFERS = 32;
   private static final int GATHERED_BYTES = 8 << 10;
-  private static final long WARNING_GAP_NANOS = 1_000_000_000;
 
   /**
    * As much as any packet holds, so that a path which loses full packets is a cut from the start.
@@ -39,7 +39,7 @@ public final class Switchboard {
   private Consumer<Hello> greetings = hello -> {};
   private boolean flushDue;
   private long gatherNanos;
-  private long quietUntilNanos;
+  private final Throttle warnings = Throttle.ofWarnings();
   private long cluster;
   private Member self;
   private volatile int level = Levels.FIRST;
@@ -180,9 +180,7 @@ public final class Switchboard {
 
   /** The other side can cause these at will, so at most one a second is logged. */
   void warn(String message) {
-    long now = env.nanos();
-    if (now >= quietUntilNanos) {
-      quietUntilNanos = now + WARNING_GAP_NANOS;
+    if (warnings.lets(env.nanos())) {
       env.log(Environment.Level.WARN, message);
     }
   }

@@ -39,6 +39,8 @@ public final class LaneDisk implements Disk {
     this.loop = loop;
     this.storage = storage;
     meter = new SpaceMeter(storage, loop.newHelper("space"));
+    // The store plans its first merges as it opens, and without a reading takes all room for free.
+    meter.space();
     for (Lane lane : Lane.values()) {
       lanes.put(lane, loop.newHelper(lane.name().toLowerCase(Locale.ROOT)));
       // Later the process may be unable to start a thread.

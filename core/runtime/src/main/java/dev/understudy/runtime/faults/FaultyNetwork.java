@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class FaultyNetwork implements Network {
   private final Environment env;
-  private final Shaper uplink;
-  private final Shaper downlink;
+  private final BandwidthShaper uplink;
+  private final BandwidthShaper downlink;
   private final Set<Pipe> holding = new LinkedHashSet<>();
   private final Set<Link> open = new LinkedHashSet<>();
   private final FaultyObituaries obituaries = new FaultyObituaries();
@@ -34,8 +34,8 @@ final class FaultyNetwork implements Network {
   FaultyNetwork(Environment env, Conditions first) {
     this.env = env;
     conditions = first;
-    uplink = new Shaper(env, () -> conditions.linkMbit());
-    downlink = new Shaper(env, () -> conditions.linkMbit());
+    uplink = new BandwidthShaper(env, () -> conditions.linkMbit());
+    downlink = new BandwidthShaper(env, () -> conditions.linkMbit());
   }
 
   void apply(Conditions next) {

@@ -14,7 +14,7 @@ final class Pipe {
   private static final int MAX_RETRANSMITS = 6;
 
   private final Environment env;
-  private final Shaper shaper;
+  private final BandwidthShaper shaper;
   private final Set<Pipe> holding;
   private final Supplier<Conditions> conditions;
   private final BooleanSupplier cut;
@@ -30,7 +30,7 @@ final class Pipe {
   /** The pipe is in {@code holding} while it has parcels, so that a heal can find it. */
   Pipe(
       Environment env,
-      Shaper shaper,
+      BandwidthShaper shaper,
       Set<Pipe> holding,
       Supplier<Conditions> conditions,
       BooleanSupplier cut) {

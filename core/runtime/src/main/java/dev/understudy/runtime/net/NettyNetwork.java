@@ -6,6 +6,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.env.Network;
 import dev.understudy.env.Obituaries;
 import dev.understudy.env.Receiver;
+import dev.understudy.env.Throttle;
 import dev.understudy.runtime.Halt;
 import dev.understudy.runtime.Loop;
 import dev.understudy.runtime.RuntimeOptions;
@@ -28,7 +29,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -39,7 +39,6 @@ public final class NettyNetwork implements Network {
       new IntegerUnixChannelOption("TCP_MAXSEG", 6, 2);
 
   private static final int ACCEPTS_PER_TURN = 256;
-  private static final long WARNING_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   final Loop loop;
   final ReadBudget budget;
@@ -53,7 +52,7 @@ public final class NettyNetwork implements Network {
 
   private final RuntimeOptions options;
   private final HostNames names = new HostNames(InetAddress::getByName, System::nanoTime);
-  private long quietUntilNanos;
+  private final Throttle warnings = Throttle.ofWarnings();
 
   public NettyNetwork(Loop loop, RuntimeOptions options) {
     this.loop = loop;
@@ -161,9 +160,7 @@ public final class NettyNetwork implements Network {
 
   /** Strangers can cause these at will, so at most one a second is logged. */
   void warn(String message) {
-    long now = System.nanoTime();
-    if (now >= quietUntilNanos) {
-      quietUntilNanos = now + WARNING_GAP_NANOS;
+    if (warnings.lets(System.nanoTime())) {
       loop.log(Environment.Level.WARN, message);
     }
   }

@@ -97,9 +97,4 @@ public final class Contract {
     Decoder in = new Decoder(command);
     return schema.methods().get(schema.positionOf(CommandHeader.read(in))).keyBytes(in);
   }
-
-  /** The method that a command calls. */
-  public TypedMethod methodOf(byte[] command) {
-    return methods.get(schema.positionOf(CommandHeader.read(new Decoder(command))));
-  }
 }

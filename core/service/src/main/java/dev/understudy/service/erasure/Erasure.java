@@ -1,6 +1,7 @@
 package dev.understudy.service.erasure;
 
 import dev.understudy.api.Rows;
+import dev.understudy.protocol.IdRules;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Codec;
@@ -24,9 +25,6 @@ public record Erasure(long count, long millis, long client, long sequence) {
   /** The row with the latest time of all, which spares most writes the look-up. */
   private static final byte[] LATEST = {};
 
-  /** A time further ahead of the cluster's is from before its clocks were set back. */
-  private static final long FUTURE_MILLIS = 10_000;
-
   /** Takes the key in UTF-8. */
   public static Erasure of(SystemRows store, byte[] key) {
     byte[] row = store.system(GROUP).get(rowOf(key));
@@ -39,9 +37,16 @@ public record Erasure(long count, long millis, long client, long sequence) {
     return row == null ? Long.MIN_VALUE : Rows.number(row);
   }
 
-  /** Notes one by a write whose id was made at that time, or that has no id and runs then. */
-  public static void note(SystemRows store, byte[] key, Write by, long millis) {
-    Erasure next = new Erasure(of(store, key).count + 1, millis, by.client(), by.sequence());
+  /**
+   * Notes one that counts as made at the first time, and runs at the second. It frees no write that
+   * the last one barred, unless the clocks have been put back since.
+   */
+  public static void note(SystemRows store, byte[] key, Write by, long millis, long wallMillis) {
+    Erasure last = of(store, key);
+    Erasure next =
+        millis < last.millis && last.millis <= wallMillis + IdRules.FUTURE_MILLIS
+            ? new Erasure(last.count + 1, last.millis, last.client, last.sequence)
+            : new Erasure(last.count + 1, millis, by.client(), by.sequence());
     Rows rows = store.system(GROUP);
     rows.put(rowOf(key), CODEC.toBytes(next));
     rows.put(LATEST, Rows.key(Math.max(millis, latestMillis(store))));
@@ -50,7 +55,8 @@ public record Erasure(long count, long millis, long client, long sequence) {
   /** Whether that write, which is about to run at that time, was made before it. */
   public boolean follows(Write write, long wallMillis) {
     long issuedMillis = write.issuedMillis();
-    if (millis > wallMillis + FUTURE_MILLIS && issuedMillis <= wallMillis + FUTURE_MILLIS) {
+    if (millis > wallMillis + IdRules.FUTURE_MILLIS
+        && issuedMillis <= wallMillis + IdRules.FUTURE_MILLIS) {
       // Otherwise the key would take no write until the clocks had come that far again.
       return false;
     }

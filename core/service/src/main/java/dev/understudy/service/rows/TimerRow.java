@@ -7,7 +7,7 @@ import dev.understudy.protocol.wire.MalformedException;
 /**
  * A timer as it is stored. A message that has arrived and could not run is kept as one too.
  *
- * @param atMillis of a message, when it arrived, or 0 if e2c9c0e7 kept it
+ * @param atMillis of a message, when it arrived, or 0 if release 0.5 kept it
  * @param call the command of a write
  * @param dueMillis where the due index lists it. That is later than its time if it has been put
  *     off, and never if it has failed.

@@ -98,7 +98,7 @@ public record CodeHistory(
     return !writes.isEmpty() || earlier != null || !withdrawn.isEmpty();
   }
 
-  /** It stands at the schema's end, where e2c9c0e7 passes over it. */
+  /** It stands at the schema's end, where release 0.5 passes over it. */
   void encodeLastPart(Encoder out) {
     Signature.encodeAll(writes, out);
     // Release 0.6 lists here the versions whose load it checks. This leaves that to each of its

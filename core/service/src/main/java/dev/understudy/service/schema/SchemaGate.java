@@ -19,6 +19,13 @@ import org.jspecify.annotations.Nullable;
  * @param internal the ids of the methods that are marked {@code Internal}, ascending
  */
 public record SchemaGate(Schema enabled, int partitions, int... internal) implements Service.Gate {
+  private static final String IS_INTERNAL = " is @Internal: only messages and timers may call it";
+
+  /** Whether a node has refused a call for good, and not only for now. */
+  public static boolean saysInternal(String objection) {
+    return objection.substring(Math.max(0, objection.indexOf(' '))).equals(IS_INTERNAL);
+  }
+
   @Override
   public @Nullable String objection(byte[] command, boolean write, int partition) {
     return objection(command, 0, command.length, write, partition);
@@ -33,7 +40,7 @@ public record SchemaGate(Schema enabled, int partitions, int... internal) implem
       if (method.write() != write) {
         return method.name() + " is a " + (method.write() ? "write" : "read");
       } else if (Arrays.binarySearch(internal, method.id()) >= 0) {
-        return enabled.fullNameOf(method) + " is @Internal: only messages and timers may call it";
+        return enabled.fullNameOf(method) + IS_INTERNAL;
       }
       int home = checkArguments(method, in, bytes, Scalars::checkArgument);
       return home == partition

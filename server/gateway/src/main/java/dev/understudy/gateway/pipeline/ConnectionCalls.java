@@ -7,6 +7,7 @@ import dev.understudy.client.RequestId;
 import dev.understudy.protocol.Condition;
 import dev.understudy.protocol.TraceContext;
 import dev.understudy.service.call.NeverRun;
+import dev.understudy.service.schema.SchemaGate;
 import dev.understudy.service.schema.Signature;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -169,7 +170,8 @@ final class ConnectionCalls {
     public boolean fitsInChain() {
       if (writes()) {
         // The results of those that are open together must all be held.
-        return comingResultBytes <= exchanges.fewResultBytes();
+        return comingResultBytes <= exchanges.fewResultBytes()
+            && !backend.internalMethods.contains(method.id());
       }
       return budget.expectedResultBytes(method) <= CHAINED_RESULT_BYTES
           && Objects.requireNonNullElse(queue.hasReturnedLittle(method.id()), true)
@@ -318,6 +320,10 @@ final class ConnectionCalls {
         } else if (expired) {
           exchange.reply = new Reply.Failure("UNKNOWN", text(body) + ABOUT_EXPIRY);
           end();
+        } else if (SchemaGate.saysInternal(text(body))) {
+          backend.internalMethods.add(method.id());
+          exchange.reply = new Reply.Failure(outcome.name(), text(body));
+          end();
         } else {
           // A chained read may have run, and let the writes behind it run.
           Outcome told = writes() || repeatable ? outcome : Outcome.UNKNOWN;
@@ -353,6 +359,7 @@ final class ConnectionCalls {
       budget.onResult(method, result.length);
       if (writes()) {
         queue.onWritten(result.length);
+        backend.internalMethods.remove(method.id());
       } else {
         queue.onRead(method.id(), result.length <= CHAINED_RESULT_BYTES);
       }

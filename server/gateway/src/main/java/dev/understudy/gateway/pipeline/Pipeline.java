@@ -40,7 +40,7 @@ public final class Pipeline {
   private final Wire wire;
   private final ServiceCommands catalog;
   private final Budget budget;
-  private final Housekeeping housekeeping;
+  private final ConnectionCommands housekeeping;
   private final Exchanges exchanges;
   private final ConnectionCalls calls;
   private final Xreads streams;
@@ -90,7 +90,7 @@ public final class Pipeline {
     env = backend.env;
     catalog = backend.catalog;
     budget = backend.budget;
-    housekeeping = new Housekeeping(backend.client, catalog);
+    housekeeping = new ConnectionCommands(backend.client, catalog);
     exchanges = new Exchanges(budget);
     calls = new ConnectionCalls(backend, exchanges, this);
     streams = new Xreads(backend);

@@ -1,5 +1,7 @@
 package dev.understudy.manager.decide;
 
+import static dev.understudy.env.Nanos.SECOND;
+
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.placement.Move;
@@ -12,9 +14,8 @@ import java.util.function.IntPredicate;
 
 /** Moves replicas, slowly and among nodes that have been calm for a while. */
 final class Balancer {
-  private static final long SECOND_NANOS = 1_000_000_000L;
-  private static final long BUSY_PERIOD_NANOS = SECOND_NANOS / 5;
-  private static final long SETTLE_NANOS = 4 * SECOND_NANOS;
+  private static final long BUSY_PERIOD_NANOS = SECOND / 5;
+  private static final long SETTLE_NANOS = 4 * SECOND;
 
   /** Planning a thousand copies at once takes half the time after which an election starts. */
   private static final int MOST_MOVES = 200;
@@ -72,7 +73,7 @@ final class Balancer {
         }
       }
     }
-    long idleNanos = Math.max(SECOND_NANOS, fleet.reportIntervalNanos() / 4);
+    long idleNanos = Math.max(SECOND, fleet.reportIntervalNanos() / 4);
     dueNanos = now + (moves.isEmpty() ? idleNanos : idleNanos / 8);
   }
 

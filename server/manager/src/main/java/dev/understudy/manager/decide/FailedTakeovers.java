@@ -2,7 +2,6 @@ package dev.understudy.manager.decide;
 
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
-import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
@@ -85,7 +84,7 @@ final class FailedTakeovers {
       agenda.note(
           Event.Kind.ALARM,
           node,
-          ClusterState.nameOf(draft.base)
+          draft.base.name()
               + " is unavailable: no copy in reach has its state and its latest writes");
     }
   }

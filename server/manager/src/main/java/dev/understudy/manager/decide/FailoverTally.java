@@ -1,6 +1,5 @@
 package dev.understudy.manager.decide;
 
-import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.Outcomes;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Config;
@@ -31,7 +30,7 @@ final class FailoverTally {
     }
     for (Draft draft : round.drafts.values()) {
       Config before = draft.base;
-      int count = ClusterState.partitionsIn(before);
+      int count = before.partitionCount();
       boolean vacant = draft.primary().equals(Member.NOBODY);
       appointed += draft.hasNewTerm() && !vacant && before.successor() == NodeIds.NONE ? count : 0;
       dropped +=

@@ -1,5 +1,7 @@
 package dev.understudy.manager.decide;
 
+import static dev.understudy.env.Nanos.SECOND;
+
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.placement.Placement;
 import dev.understudy.protocol.PartitionLoad;
@@ -10,12 +12,11 @@ import java.util.Map;
 
 /** Tells the placement what the reports say of work, smoothed, and which nodes stay hot. */
 final class Loads {
-  private static final long SECOND_NANOS = 1_000_000_000L;
 
   /** One report is too short a sample: bursts and chance would decide what moves. */
-  private static final long SMOOTHING_NANOS = 10 * SECOND_NANOS;
+  private static final long SMOOTHING_NANOS = 10 * SECOND;
 
-  private static final long HOT_FOR_NANOS = 30 * SECOND_NANOS;
+  private static final long HOT_FOR_NANOS = 30 * SECOND;
 
   /** A lighter partition is never worth moving for its load, so it is not remembered. */
   private static final long LEAST_WORK_MICROS = 5_000;
@@ -39,7 +40,7 @@ final class Loads {
     if (now < dueNanos) {
       return;
     }
-    dueNanos = now + SECOND_NANOS;
+    dueNanos = now + SECOND;
     Placement placement = facts.state.placement();
     // Below that level no node asks for primaries, so one that leads few gets them only this way.
     if (facts.state.level() >= Levels.THIRD) {

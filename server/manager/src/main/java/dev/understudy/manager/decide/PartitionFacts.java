@@ -1,5 +1,7 @@
 package dev.understudy.manager.decide;
 
+import static dev.understudy.env.Nanos.SECOND;
+
 import dev.understudy.manager.health.CutPairs;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
@@ -22,8 +24,7 @@ import java.util.function.Predicate;
 
 /** The questions that every rule asks about a partition's nodes. */
 final class PartitionFacts {
-  private static final long SECOND_NANOS = 1_000_000_000L;
-  static final long UNHEARD_RECHECK_NANOS = SECOND_NANOS / 4;
+  static final long UNHEARD_RECHECK_NANOS = SECOND / 4;
 
   final ClusterState state;
   final Agenda agenda;
@@ -50,7 +51,7 @@ final class PartitionFacts {
     this.silentNodes = silentNodes;
     failedTakeovers = new FailedTakeovers(agenda, fleet);
     stuckCopies = new StuckCopies(agenda, fleet);
-    following = new Backoff(agenda, SECOND_NANOS / 10, 60 * SECOND_NANOS);
+    following = new Backoff(agenda, SECOND / 10, 60 * SECOND);
   }
 
   NodeView view(Member member) {

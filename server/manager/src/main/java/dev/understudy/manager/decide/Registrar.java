@@ -106,7 +106,7 @@ final class Registrar {
       replies.invite(link);
       return true;
     }
-    if (state.bygones().wasRemoved(link.life(), form.again())) {
+    if (state.removed().wasRemoved(link.life(), form.again())) {
       reject(link, OperatorOrders.REMOVED, round);
       return true;
     }
@@ -273,7 +273,7 @@ final class Registrar {
 
   private @Nullable KnownDisk lastOnDisk(@Nullable NodeView view, Member life) {
     return state
-        .bygones()
+        .removed()
         .lastOnDisk(life, view == null ? null : new KnownDisk(view.record(), view.markPosition()));
   }
 
@@ -350,7 +350,7 @@ final class Registrar {
     for (int partition : partitions) {
       if (state.hasConfig(partition) && round.draft(partition).names(view.node())) {
         holds.beforeLoss(partition, view.node(), round).lose(view.node());
-        lost += ClusterState.partitionsIn(state.config(partition));
+        lost += state.config(partition).partitionCount();
       }
     }
     if (lost > 0) {

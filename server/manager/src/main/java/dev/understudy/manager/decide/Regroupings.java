@@ -194,7 +194,7 @@ public final class Regroupings {
     long nanos =
         PAUSE_NANOS * (last.parents().size() + last.children().size())
             + PARTITION_PAUSE_NANOS
-                * last.parents().stream().mapToInt(ClusterState::partitionsIn).sum();
+                * last.parents().stream().mapToInt(Config::partitionCount).sum();
     turns.dueNanos = facts.agenda.now() + nanos;
     facts.agenda.after(nanos, facts.agenda::wake);
   }

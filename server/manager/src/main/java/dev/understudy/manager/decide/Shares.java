@@ -2,7 +2,6 @@ package dev.understudy.manager.decide;
 
 import dev.understudy.manager.ClusterPlan;
 import dev.understudy.manager.health.NodeView;
-import dev.understudy.manager.state.ClusterState;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.PartitionRanges;
@@ -50,29 +49,46 @@ final class Shares {
   private final Map<Integer, Led> byNode = new HashMap<>();
   private Amount whole = Amount.NONE;
   private int wholeOfNodes;
+
+  /** All that nodes have reported to this leader. */
+  private long fleetRequests;
+
   private long wholeUntilNanos;
   private boolean canAllHoldStreams;
 
   /** Those parents are to end, and each set of their partitions is to become a stream. */
   record Wish(List<Config> parents, List<PartitionRanges> children) {}
 
-  private record Led(Member life, Seen all, Map<Integer, Seen> streams) {}
+  /** The last field is what {@link #fleetRequests} was after its report. */
+  private record Led(Member life, long bytes, Map<Integer, Seen> streams, long fleetRequests) {}
 
-  /** Its requests are averaged over so many milliseconds. */
-  private record Seen(double perSecond, long millis, long bytes, List<Integer> lost) {
-    static final Seen NEW = new Seen(0, 0, 0, List.of());
+  /**
+   * Its requests, and the whole fleet's in the same milliseconds. A young stream would look hot
+   * beside a fleet's average from before the load rose.
+   */
+  private record Seen(
+      double requests, double fleetRequests, long millis, long bytes, List<Integer> lost) {
+    static Seen first(StreamLoad load) {
+      return new Seen(0, 0, 0, load.bytes(), load.lost());
+    }
 
-    Seen after(long requests, long moreMillis) {
-      long kept = Math.min(millis, SMOOTHING_MILLIS);
-      double average = (perSecond * kept + 1e3 * requests) / Math.max(1, kept + moreMillis);
-      return new Seen(average, kept + moreMillis, bytes, lost);
+    Seen after(StreamLoad load, double moreOfTheFleet, long moreMillis) {
+      long keptMillis = Math.min(millis, SMOOTHING_MILLIS);
+      double kept = (double) keptMillis / Math.max(1, millis);
+      return new Seen(
+          kept * requests + load.requests(),
+          kept * fleetRequests + moreOfTheFleet,
+          keptMillis + moreMillis,
+          load.bytes(),
+          load.lost());
     }
 
     Amount amount() {
-      return new Amount(0, perSecond, bytes);
+      return new Amount(0, requests / Math.max(1, fleetRequests), bytes);
     }
   }
 
+  /** Its requests are a part of 1. */
   private record Amount(double partitions, double requests, double bytes) {
     static final Amount NONE = new Amount(0, 0, 0);
 
@@ -100,19 +116,19 @@ final class Shares {
 
   void onLoads(NodeView view, ReportMessage.Loads loads) {
     Led before = byNode.get(view.node());
+    fleetRequests += loads.requests();
+    double since =
+        Math.max(
+            before == null ? 0 : (double) (fleetRequests - before.fleetRequests),
+            IDLE_REQUESTS * facts.fleet.views().size() * loads.millis() / 1e3);
     Map<Integer, Seen> streams = new HashMap<>();
     for (StreamLoad load : loads.listed()) {
       Seen last = before == null ? null : before.streams.get(load.number());
       // It may have been led there for only a part of its first period.
-      Seen known = last == null ? Seen.NEW : last.after(load.requests(), loads.millis());
       streams.put(
-          load.number(), new Seen(known.perSecond, known.millis, load.bytes(), load.lost()));
+          load.number(), last == null ? Seen.first(load) : last.after(load, since, loads.millis()));
     }
-    Seen all = (before == null ? Seen.NEW : before.all).after(loads.requests(), loads.millis());
-    byNode.put(
-        view.node(),
-        new Led(
-            view.life(), new Seen(all.perSecond, all.millis, loads.bytes(), List.of()), streams));
+    byNode.put(view.node(), new Led(view.life(), loads.bytes(), streams, fleetRequests));
   }
 
   /** What should become of those that the node leads, of which all are free to change. */
@@ -133,7 +149,7 @@ final class Shares {
       double share = shareOf(amountOf(config, led));
       if (share < SMALL) {
         small.computeIfAbsent(Kin.of(config), unused -> new ArrayList<>()).add(config);
-      } else if (share > LARGE && isKnown(config, led) && ClusterState.partitionsIn(config) > 1) {
+      } else if (share > LARGE && isKnown(config, led) && config.partitionCount() > 1) {
         wishes.add(evenly(List.of(config), Math.min(MOST_CHILDREN, (int) Math.round(share))));
       }
     }
@@ -207,7 +223,7 @@ final class Shares {
     Map<Long, List<Config>> aims = new TreeMap<>();
     double before = 0;
     for (Config config : kin) {
-      int size = ClusterState.partitionsIn(config);
+      int size = config.partitionCount();
       long aim = (long) ((before + size / 2.0) * streams / partitions);
       aims.computeIfAbsent(aim, unused -> new ArrayList<>()).add(config);
       before += size;
@@ -226,7 +242,7 @@ final class Shares {
 
   private static Amount amountOf(Config config, Led led) {
     Seen seen = led.streams.get(config.partition());
-    return new Amount(ClusterState.partitionsIn(config), 0, 0)
+    return new Amount(config.partitionCount(), 0, 0)
         .plus(seen == null ? Amount.NONE : seen.amount());
   }
 
@@ -241,7 +257,7 @@ final class Shares {
     }
     wholeUntilNanos = facts.agenda.now() + TOTALS_NANOS;
     byNode.keySet().removeIf(node -> facts.fleet.find(node) == null);
-    Amount sum = Amount.NONE;
+    long bytes = 0;
     wholeOfNodes = 0;
     canAllHoldStreams = true;
     for (NodeView view : facts.fleet.views()) {
@@ -249,14 +265,12 @@ final class Shares {
       wholeOfNodes += view.record().draining() ? 0 : 1;
       if (view.health().isAlive()) {
         canAllHoldStreams &= led != null && led.life.equals(view.life());
-        sum = led == null ? sum : sum.plus(led.all.amount());
+        bytes += led == null ? 0 : led.bytes;
       }
     }
     canAllHoldStreams &= wholeOfNodes > 0;
     whole =
         new Amount(
-            facts.state.plan().partitions(),
-            Math.max(sum.requests, IDLE_REQUESTS * wholeOfNodes),
-            Math.max(sum.bytes, FEW_BYTES * wholeOfNodes));
+            facts.state.plan().partitions(), 1, Math.max((double) bytes, FEW_BYTES * wholeOfNodes));
   }
 }

@@ -10,15 +10,13 @@ import dev.understudy.protocol.report.ReportMessage;
 
 /** Nodes that cannot fetch or store a partition's full copy, and are passed over for a while. */
 final class StuckCopies {
-  private static final long FIRST_NANOS = 30_000_000_000L;
-  private static final long LONGEST_NANOS = 240_000_000_000L;
 
   private final Fleet fleet;
   private final Backoff passedOver;
 
   StuckCopies(Agenda agenda, Fleet fleet) {
     this.fleet = fleet;
-    passedOver = new Backoff(agenda, FIRST_NANOS, LONGEST_NANOS);
+    passedOver = Backoff.untilMended(agenda);
   }
 
   /** Whether the node says so, and is not passed over yet. */

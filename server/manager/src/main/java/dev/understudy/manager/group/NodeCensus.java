@@ -138,7 +138,7 @@ final class NodeCensus {
   void onInventory(Member life, RebuildMessage.Inventory inventory) {
     highestTerm = Math.max(highestTerm, RebuiltState.raftTermOf(inventory.knownVersion()));
     onPromised(inventory.epoch());
-    if (remembered.bygones().wasRemoved(life, inventory.syncedVersion() != 0)
+    if (remembered.removed().wasRemoved(life, inventory.syncedVersion() != 0)
         && !knowsMore(inventory)) {
       removed.add(life.node());
       return;
@@ -175,7 +175,7 @@ final class NodeCensus {
             .filter(this::knowsMore)
             .flatMap(each -> Stream.ofNullable(each.charter()))
             .toList();
-    for (NodeRecord last : remembered.bygones().removedNodes()) {
+    for (NodeRecord last : remembered.removed().removedNodes()) {
       if (later.stream().noneMatch(charter -> charter.lists(last.node()))) {
         nodes.remove(last.node());
       }
@@ -229,7 +229,7 @@ final class NodeCensus {
   private @Nullable KnownDisk lastOnDisk(Member life) {
     NodeEntry entry = remembered.find(life.node());
     return remembered
-        .bygones()
+        .removed()
         .lastOnDisk(
             life, entry == null ? null : new KnownDisk(entry.record(), entry.markPosition()));
   }
@@ -302,7 +302,7 @@ final class NodeCensus {
     return Objects.requireNonNull(plan).partitions()
         - claims().owners.stream()
             .filter(each -> rebuilt.goesOn(each, displacedIn(each)))
-            .mapToLong(ClusterState::partitionsIn)
+            .mapToLong(Config::partitionCount)
             .sum();
   }
 
@@ -351,7 +351,7 @@ final class NodeCensus {
     batch.enabledSchema = schema.toEnable(inventories());
     answers.keySet().retainAll(everyone);
     everyone.forEach(node -> batch.nodes.add(record(node, batch)));
-    remembered.bygones().removedNodes().stream()
+    remembered.removed().removedNodes().stream()
         .filter(last -> !everyone.contains(last.node()))
         .forEach(batch::addRemoved);
     List<Config.Gap> forgotten =
@@ -364,7 +364,7 @@ final class NodeCensus {
     claims
         .leftovers()
         .forEach(each -> batch.configs.add(rebuilt.unknown(each, holders(each, everyone))));
-    remembered.bygones().replacedDisks().stream()
+    remembered.removed().replacedDisks().stream()
         .filter(disk -> disk.isRemoved() || everyone.contains(disk.record().node()))
         .forEach(batch.replacedDisks::add);
     if (role.isKnown()) {

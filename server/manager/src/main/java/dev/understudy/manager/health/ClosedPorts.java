@@ -8,15 +8,13 @@ import java.util.stream.Stream;
  * client's need shows that, so each is tried as a primary again, ever more rarely.
  */
 public final class ClosedPorts {
-  private static final long FIRST_NANOS = 30_000_000_000L;
-  private static final long LONGEST_NANOS = 240_000_000_000L;
 
   private final Fleet fleet;
   private final Backoff penalties;
 
   ClosedPorts(Fleet fleet) {
     this.fleet = fleet;
-    penalties = new Backoff(fleet.agenda, FIRST_NANOS, LONGEST_NANOS);
+    penalties = Backoff.untilMended(fleet.agenda);
   }
 
   void onReported(NodeView view) {

@@ -1,5 +1,7 @@
 package dev.understudy.manager.health;
 
+import static dev.understudy.env.Nanos.SECOND;
+
 import dev.understudy.manager.index.NodeMap;
 import dev.understudy.manager.index.PartitionList;
 import dev.understudy.manager.link.NodeLink;
@@ -45,7 +47,6 @@ public final class Fleet {
   /** A handover stops writes for several syncs. */
   private static final long STEADY_SYNC_NANOS = 200_000_000L;
 
-  private static final long SECOND_NANOS = 1_000_000_000L;
   private static final int REPORTS_PER_SECOND = 1000;
 
   final ClusterState state;
@@ -80,7 +81,7 @@ public final class Fleet {
     electedNanos = agenda.now();
     overloadedMachines = new OverloadedMachines(this);
     closedPorts = new ClosedPorts(this);
-    probation = new Backoff(agenda, SECOND_NANOS * 5 / 4, 60 * SECOND_NANOS);
+    probation = new Backoff(agenda, SECOND * 5 / 4, 60 * SECOND);
     for (NodeEntry entry : state.entriesWithLogKeepers()) {
       mapOf(entry.record().node()).add(entry.record().node(), new NodeView(entry));
     }
@@ -203,7 +204,7 @@ public final class Fleet {
 
   /** It may learn during the last second, which its primaries spend watching it be steady. */
   public long probationEndNanos(NodeView view) {
-    return probation.untilNanos(view.node()) - SECOND_NANOS;
+    return probation.untilNanos(view.node()) - SECOND;
   }
 
   /** Raises a node's mark, if this is one of its registered boot. */
@@ -375,7 +376,7 @@ public final class Fleet {
     return view.record.isAccepting()
         && isInTouch(view)
         && agenda.now() - Math.max(view.changedNanos, view.steadyNanos) >= STEADY_NANOS
-        && (view.accusedNanos == 0 || agenda.now() - view.accusedNanos >= SECOND_NANOS)
+        && (view.accusedNanos == 0 || agenda.now() - view.accusedNanos >= SECOND)
         && (view.report == null || view.report.syncNanos() < STEADY_SYNC_NANOS)
         && !isStoreDoubted(view)
         && !closedPorts.includes(view.node())
@@ -415,7 +416,7 @@ public final class Fleet {
   }
 
   public long reportIntervalNanos() {
-    return Math.max(SECOND_NANOS, views().size() * SECOND_NANOS / REPORTS_PER_SECOND);
+    return Math.max(SECOND, views().size() * SECOND / REPORTS_PER_SECOND);
   }
 
   /** Reviews a partition that found no node to use, as soon as there may be one. */

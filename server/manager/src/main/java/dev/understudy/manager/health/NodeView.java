@@ -96,10 +96,6 @@ public final class NodeView {
     return markPosition;
   }
 
-  public long steadyNanos() {
-    return steadyNanos;
-  }
-
   public long changedNanos() {
     return changedNanos;
   }

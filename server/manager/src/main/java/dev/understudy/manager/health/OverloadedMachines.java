@@ -1,5 +1,7 @@
 package dev.understudy.manager.health;
 
+import static dev.understudy.env.Nanos.SECOND;
+
 import dev.understudy.manager.state.Health;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.manager.work.Backoff;
@@ -19,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * journal/slow-machines.md.
  */
 public final class OverloadedMachines {
-  private static final long SECOND_NANOS = 1_000_000_000L;
 
   private static final double HOLDING_SECONDS = 3;
 
@@ -32,22 +33,22 @@ public final class OverloadedMachines {
   /** A change to one in so many of its partitions at once may put a healthy node behind. */
   private static final int UPHEAVAL_SHARE = 8;
 
-  private static final long SETTLING_NANOS = 2 * SECOND_NANOS;
-  private static final long LONGEST_EXCUSE_NANOS = 30 * SECOND_NANOS;
+  private static final long SETTLING_NANOS = 2 * SECOND;
+  private static final long LONGEST_EXCUSE_NANOS = 30 * SECOND;
 
   /** A node that has recovered makes up for its first time aside in less. */
-  private static final long TRIAL_NANOS = 12 * SECOND_NANOS;
+  private static final long TRIAL_NANOS = 12 * SECOND;
 
   /** By then its peers may have become as slow, which a node without roles cannot see. */
-  private static final long LONGEST_ASIDE_NANOS = 270 * SECOND_NANOS;
+  private static final long LONGEST_ASIDE_NANOS = 270 * SECOND;
 
   /** The load at which it fell behind may never come again. */
-  private static final long LONGEST_DOUBT_NANOS = 3600 * SECOND_NANOS;
+  private static final long LONGEST_DOUBT_NANOS = 3600 * SECOND;
 
   /** At most one node in this many is set aside, so a wrong rule cannot empty the fleet. */
   private static final int ASIDE_SHARE = 20;
 
-  private static final Patience WITH_A_SPARE = new Patience(FORGIVEN, 6, 5 * SECOND_NANOS);
+  private static final Patience WITH_A_SPARE = new Patience(FORGIVEN, 6, 5 * SECOND);
 
   /**
    * Where every machine holds everything, one is always the slowest, and a member that is set aside
@@ -98,7 +99,7 @@ public final class OverloadedMachines {
   OverloadedMachines(Fleet fleet) {
     this.fleet = fleet;
     agenda = fleet.agenda;
-    aside = new Backoff(agenda, 10 * SECOND_NANOS, LONGEST_ASIDE_NANOS);
+    aside = new Backoff(agenda, 10 * SECOND, LONGEST_ASIDE_NANOS);
   }
 
   /** A node without roles looks well, and the last leader may only just have set it aside. */
@@ -133,7 +134,7 @@ public final class OverloadedMachines {
       }
     } else {
       account.onTrial &= !view.entry.isCompleteEverywhere();
-      judge(view, before.strain(), (double) elapsedNanos / SECOND_NANOS);
+      judge(view, before.strain(), (double) elapsedNanos / SECOND);
     }
   }
 
@@ -145,7 +146,7 @@ public final class OverloadedMachines {
     if (many) {
       account.reconfiguredNanos = agenda.now();
     }
-    if (many || agenda.now() - account.countedNanos >= SECOND_NANOS / 2) {
+    if (many || agenda.now() - account.countedNanos >= SECOND / 2) {
       account.countedChanges = view.entry.changes();
       account.countedNanos = agenda.now();
     }
@@ -320,7 +321,7 @@ public final class OverloadedMachines {
   private boolean isDueATry(NodeView view) {
     return agenda.now() - view.account.failedNanos >= LONGEST_ASIDE_NANOS
         || (!aside.isActive(view.node())
-            && agenda.now() - view.account.heldNanos >= SECOND_NANOS
+            && agenda.now() - view.account.heldNanos >= SECOND
             && !isGivenUp(view));
   }
 

@@ -1,5 +1,7 @@
 package dev.understudy.manager.health;
 
+import static dev.understudy.env.Nanos.SECOND;
+
 import dev.understudy.manager.state.Health;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.CopyProgress;
@@ -10,11 +12,10 @@ import dev.understudy.protocol.report.ReportMessage;
 
 /** Judges nodes by their own reports: stopped disks, limping, leaving, and coming back. */
 public final class SelfReportedHealth {
-  private static final long SECOND_NANOS = 1_000_000_000L;
-  private static final long LEAST_COUNTED_NANOS = SECOND_NANOS / 5;
+  private static final long LEAST_COUNTED_NANOS = SECOND / 5;
 
   /** A fresh copy on a failing disk looks whole until it is read. */
-  private static final long STORE_DOUBT_NANOS = 60 * SECOND_NANOS;
+  private static final long STORE_DOUBT_NANOS = 60 * SECOND;
 
   private final Fleet fleet;
   private final Suspicions suspicions;
@@ -43,8 +44,7 @@ public final class SelfReportedHealth {
       }
     } else if (health == Health.DOWN) {
       // While peers still complain, its roles are given a moment to move.
-      boolean moved =
-          agenda.now() - view.changedNanos >= SECOND_NANOS || !suspicions.isAccused(view);
+      boolean moved = agenda.now() - view.changedNanos >= SECOND || !suspicions.isAccused(view);
       if (moved && agenda.now() >= view.heldDownUntilNanos) {
         fleet.judge(view, Health.UP, Event.Kind.NODE_BACK, "is back");
         fleet.overloadedMachines().onBack(view);
@@ -61,7 +61,7 @@ public final class SelfReportedHealth {
   /** How soon the node should report again: sooner while a verdict may be about to change. */
   public long intervalNanos(NodeView view) {
     if (view.health() == Health.DOWN || view.health() == Health.LEAVING) {
-      return SECOND_NANOS / 2;
+      return SECOND / 2;
     }
     return fleet.reportIntervalNanos();
   }
@@ -124,7 +124,7 @@ public final class SelfReportedHealth {
         return;
       }
       double requests = (double) Math.max(0, total - view.countedRequests);
-      view.requestsPerSecond = Math.round(requests * SECOND_NANOS / (now - view.countedNanos));
+      view.requestsPerSecond = Math.round(requests * SECOND / (now - view.countedNanos));
     }
     view.countedRequests = total;
     view.countedNanos = now;

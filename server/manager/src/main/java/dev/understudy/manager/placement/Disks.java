@@ -105,9 +105,15 @@ final class Disks {
     DiskUse use = node.disk;
     return use != null
         && reportedStates > use.states()
-        && !isOutgrown(node)
+        && (!isOutgrown(node) || couldLearnOnceShrunk(use))
         && DiskUse.allowsSmallerCopy(
             use.freeBytes(), largeOn(holders).getOrDefault(partition, usualBytesBeside(use)));
+  }
+
+  /** Others with more room keep more dead rows, which this one would merge away. */
+  private boolean couldLearnOnceShrunk(DiskUse use) {
+    long gainedBytes = use.stateBytes() - use.states() * usualBytesBeside(use);
+    return DiskUse.allowsLearning(use.freeBytes() + gainedBytes, use.reserveBytes());
   }
 
   private long usualBytesBeside(DiskUse use) {

@@ -66,8 +66,9 @@ final class Inspector {
     fleet
         .viewsWithLogKeepers()
         .forEach(view -> interviews.put(view.node(), new Interview(view.node(), found)));
-    new Slices(agenda)
-        .forEach(
+    agenda
+        .walk()
+        .through(
             List.copyOf(asked.keySet()),
             partition -> {
               Inspection inspection = new Inspection(Objects.requireNonNull(asked.get(partition)));

@@ -49,7 +49,6 @@ final class Recoveries {
   private final StatusView view;
   private final RecoveryDryRuns recoveryDryRuns = new RecoveryDryRuns();
   private final Inspector inspector;
-  private final Slices slices;
 
   Recoveries(
       ClusterState state,
@@ -64,7 +63,6 @@ final class Recoveries {
     this.fleet = fleet;
     this.orders = orders;
     this.view = view;
-    slices = new Slices(agenda);
   }
 
   void recover(OperatorMessage.Recover request, Consumer<Reply> reply) {
@@ -80,11 +78,11 @@ final class Recoveries {
       reply.accept(
           new Recovery(partition, accepted, true, source, 0, "It has been recovered.", ""));
     } else if (accepted == 0 ? !view.isUnavailable(config) : view.isServing(config)) {
-      reply.accept(new Refused(ClusterState.nameOf(config) + " has a live primary"));
+      reply.accept(new Refused(config.name() + " has a live primary"));
     } else if (accepted == 0 && isOnlyCutOff(config)) {
       reply.accept(
           new Refused(
-              ClusterState.nameOf(config)
+              config.name()
                   + " needs no recovery: "
                   + view.waitOf(config).describe()
                   + ", or stop those nodes"));
@@ -108,10 +106,12 @@ final class Recoveries {
                 reply,
                 (found, version) -> new Summary(version, accepted != 0).make(found, reply));
     if (accepted == 0) {
-      slices.filter(
-          view.unavailable(),
-          config -> !isOnlyCutOff(config),
-          configs -> go.accept(configs.stream().map(Config::partition).toList()));
+      agenda
+          .walk()
+          .filter(
+              view.unavailable(),
+              config -> !isOnlyCutOff(config),
+              configs -> go.accept(configs.stream().map(Config::partition).toList()));
       return;
     }
     List<Integer> offered = recoveryDryRuns.partitionsAt(accepted);
@@ -171,7 +171,7 @@ final class Recoveries {
   }
 
   private static String hasChanged(Config config) {
-    return ClusterState.nameOf(config) + " has changed since the dry run; repeat it";
+    return config.name() + " has changed since the dry run; repeat it";
   }
 
   /** Sums up a dry run of many partitions, or its outcome. */
@@ -192,7 +192,7 @@ final class Recoveries {
     }
 
     void make(List<Inspection> found, Consumer<Reply> then) {
-      slices.forEach(found, this::add, () -> finish(then));
+      agenda.walk().through(found, this::add, () -> finish(then));
     }
 
     private void add(Inspection found) {
@@ -200,10 +200,10 @@ final class Recoveries {
       missingDisks.addAll(RecoveryStakes.missingDisks(found, state));
       if (!isAccepted || isRecovered(found, version)) {
         taken.add(partition);
-        takenPartitions += ClusterState.partitionsIn(found.config);
+        takenPartitions += found.config.partitionCount();
       }
       if (isRecovered(found, version)) {
-        recovered += ClusterState.partitionsIn(found.config);
+        recovered += found.config.partitionCount();
       } else if (!isAccepted || !view.isServing(state.latest(found.config))) {
         (found.source().isEmpty() ? empty : withCopy).add(found);
         silent.addAll(found.absent());
@@ -214,22 +214,27 @@ final class Recoveries {
       List<Config> unavailable = view.unavailable();
       Set<Integer> needed = neededBeside(taken, unavailable);
       List<Recovery> sample = new ArrayList<>();
-      slices.forEach(
-          Stream.concat(empty.stream(), withCopy.stream()).limit(OperatorMessage.MAX_PAGE).toList(),
-          each -> sample.add(describe(each.config.partitions().first(), each, version, needed)),
-          () ->
-              then.accept(
-                  new RecoveryOfAll(
-                      version,
-                      recovered,
-                      count(empty) + count(withCopy),
-                      count(empty),
-                      isAccepted
-                          ? 0
-                          : Math.max(0, StatusView.count(unavailable.stream()) - takenPartitions),
-                      MachineNames.of(silent, ", "),
-                      sample,
-                      RecoveryStakes.toErase(missingDisks, needed))));
+      agenda
+          .walk()
+          .through(
+              Stream.concat(empty.stream(), withCopy.stream())
+                  .limit(OperatorMessage.MAX_PAGE)
+                  .toList(),
+              each -> sample.add(describe(each.config.partitions().first(), each, version, needed)),
+              () ->
+                  then.accept(
+                      new RecoveryOfAll(
+                          version,
+                          recovered,
+                          count(empty) + count(withCopy),
+                          count(empty),
+                          isAccepted
+                              ? 0
+                              : Math.max(
+                                  0, StatusView.count(unavailable.stream()) - takenPartitions),
+                          MachineNames.of(silent, ", "),
+                          sample,
+                          RecoveryStakes.toErase(missingDisks, needed))));
     }
   }
 
@@ -279,17 +284,19 @@ final class Recoveries {
           } else if (accepted == 0) {
             orders.afterFreshCommit(() -> offer(found, refuse, then));
           } else {
-            slices.filter(
-                found,
-                each -> mayForce(each, accepted),
-                due -> {
-                  if (due.stream().anyMatch(this::mayBeOutdated)) {
-                    forceWhileStill(
-                        due, accepted, afresh -> then.accept(updated(found, afresh), accepted));
-                  } else {
-                    force(due, accepted, FORCE_ATTEMPTS, () -> then.accept(found, accepted));
-                  }
-                });
+            agenda
+                .walk()
+                .filter(
+                    found,
+                    each -> mayForce(each, accepted),
+                    due -> {
+                      if (due.stream().anyMatch(this::mayBeOutdated)) {
+                        forceWhileStill(
+                            due, accepted, afresh -> then.accept(updated(found, afresh), accepted));
+                      } else {
+                        force(due, accepted, FORCE_ATTEMPTS, () -> then.accept(found, accepted));
+                      }
+                    });
           }
         });
   }
@@ -341,15 +348,17 @@ final class Recoveries {
     for (Inspection each : found) {
       // Only a stream that serves can end, and its nodes then call their copies unusable.
       if (!state.hasConfig(each.config.partition())) {
-        refuse.accept(new Refused(ClusterState.nameOf(each.config) + " has served again"));
+        refuse.accept(new Refused(each.config.name() + " has served again"));
         return;
       }
     }
     long version = state.version();
-    slices.forEach(
-        found,
-        each -> recoveryDryRuns.add(version, each, silentMembers(each), agenda.now()),
-        () -> then.accept(found, version));
+    agenda
+        .walk()
+        .through(
+            found,
+            each -> recoveryDryRuns.add(version, each, silentMembers(each), agenda.now()),
+            () -> then.accept(found, version));
   }
 
   private List<Integer> silentMembers(Inspection found) {
@@ -364,17 +373,21 @@ final class Recoveries {
       then.run();
       return;
     }
-    slices.filter(
-        found,
-        each -> mayForce(each, accepted),
-        due ->
-            inBatches(
-                due,
-                (batch, next) -> {
-                  batch.stream().filter(each -> mayForce(each, accepted)).forEach(this::restart);
-                  orders.afterCommit(next);
-                },
-                () -> force(due, accepted, attempts - 1, then)));
+    agenda
+        .walk()
+        .filter(
+            found,
+            each -> mayForce(each, accepted),
+            due ->
+                inBatches(
+                    due,
+                    (batch, next) -> {
+                      batch.stream()
+                          .filter(each -> mayForce(each, accepted))
+                          .forEach(this::restart);
+                      orders.afterCommit(next);
+                    },
+                    () -> force(due, accepted, attempts - 1, then)));
   }
 
   private void restart(Inspection found) {

@@ -20,8 +20,7 @@ final class RecoveryStakes {
     Config config = found.config;
     List<String> sentences = new ArrayList<>();
     if (config.stream() != null) {
-      sentences.add(
-          "This is for ALL of %s, which have one log.".formatted(ClusterState.nameOf(config)));
+      sentences.add("This is for ALL of %s, which have one log.".formatted(config.name()));
     }
     sentences.add(
         found

@@ -157,7 +157,7 @@ public final class StatusView {
 
   /** How many partitions they govern. */
   static int count(Stream<Config> configs) {
-    return configs.mapToInt(ClusterState::partitionsIn).sum();
+    return configs.mapToInt(Config::partitionCount).sum();
   }
 
   private List<PartitionStatus> sample(Stream<Config> configs) {

@@ -67,6 +67,10 @@ final class StatusWarnings {
             "this cluster is new; if the nodes hold one whose managers lost their disks, run `understudy rebuild-managers`");
       }
     }
+    if (state.hasPlan() && !state.hasStreams()) {
+      int loops = state.isLaidOut() ? state.entries().size() : state.plan().expectedNodes();
+      state.plan().warningOfCrowding(Math.max(1, loops)).ifPresent(warnings::add);
+    }
     if (raft.isUnableToCommit()) {
       warnings.add(StatusView.MANAGERS_STAND_STILL);
     }

@@ -130,9 +130,7 @@ final class WriteOffs {
         .flatMapToInt(node -> Arrays.stream(node.entry().partitions()))
         .distinct()
         .mapToObj(state::config)
-        .forEach(
-            each ->
-                counts.merge(stakeOf(each, nodes), ClusterState.partitionsIn(each), Integer::sum));
+        .forEach(each -> counts.merge(stakeOf(each, nodes), each.partitionCount(), Integer::sum));
     StringBuilder text = new StringBuilder();
     counts.forEach((stake, count) -> text.append("\n  " + count + " partitions " + stake.text));
     return text.toString();

@@ -13,7 +13,6 @@ import dev.understudy.protocol.Role;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.Charter;
 import dev.understudy.protocol.wire.Levels;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -33,14 +32,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The committed state and its indexes. Followers keep all of it, so they can lead at once. */
 public final class ClusterState {
-  private static final int MOST_NAMED_RUNS = 8;
 
-  private static final int HISTORY_EVENTS = 5000;
   private static final int LEAST_SKIP = 2048;
   static final int INDEX_BITS = 40;
 
   private final Shortfalls shortfalls;
-  private final RemovedNodes bygones = new RemovedNodes();
+  private final RemovedNodes removed = new RemovedNodes();
   private final Listener listener;
   final List<byte[]> schemas = new ArrayList<>();
   final TreeMap<Integer, NodeEntry> nodesInOrder = new TreeMap<>();
@@ -51,7 +48,7 @@ public final class ClusterState {
   private final List<Address> unseatedManagers = new ArrayList<>();
   private final List<Long> rebuildOrders = new ArrayList<>();
   private final Doubts doubts = new Doubts();
-  private final ArrayDeque<Event> history = new ArrayDeque<>();
+  private final EventHistory history = new EventHistory();
 
   /** By number. The places of partitions in streams, and of streams that have ended, are empty. */
   private Config[] configs = {};
@@ -158,7 +155,7 @@ public final class ClusterState {
     batch.notes.forEach(note -> notes.put(note.partition(), note));
     batch.configs.forEach(config -> putConfig(stamped(config)));
     batch.removedNodes.forEach(this::removeNode);
-    batch.replacedDisks.forEach(bygones::keep);
+    batch.replacedDisks.forEach(removed::keep);
     unseatedManagers.addAll(batch.unseatedManagers);
     unseatedManagers.removeAll(batch.seatedManagers);
     rebuildOrders.addAll(batch.rebuildOrders);
@@ -170,7 +167,7 @@ public final class ClusterState {
     if (batch.doubtsConfirmed) {
       doubts.confirm();
     }
-    batch.events.forEach(this::record);
+    batch.events.forEach(history::add);
     if (batch.totals != null) {
       finishRestoring(batch.totals);
     }
@@ -201,9 +198,9 @@ public final class ClusterState {
       nodes.add(record.node(), entry);
       (record.life().isLogKeeper() ? logKeepers : nodesInOrder).put(record.node(), entry);
     }
-    bygones.onRegistered(record.life());
+    removed.onRegistered(record.life());
     if (before != null && !before.life().sameDisk(record.life()) && !before.life().isLost()) {
-      bygones.keep(new KnownDisk(before, entry.markPosition));
+      removed.keep(new KnownDisk(before, entry.markPosition));
     }
     entry.record = record;
     if (before == null || !before.life().equals(record.life())) {
@@ -229,8 +226,8 @@ public final class ClusterState {
     return List.copyOf(rebuildOrders);
   }
 
-  public RemovedNodes bygones() {
-    return bygones;
+  public RemovedNodes removed() {
+    return removed;
   }
 
   /** See {@link Shortfalls#unsettled}. */
@@ -240,11 +237,6 @@ public final class ClusterState {
 
   public boolean isSettled(int partition) {
     return shortfalls.isSettled(partition);
-  }
-
-  /** Whether its members are up and no change is under way, though it may be short of one. */
-  public boolean isAtRest(int partition) {
-    return shortfalls.isAtRest(config(partition));
   }
 
   public int underReplicated() {
@@ -272,7 +264,7 @@ public final class ClusterState {
     }
     nodes.remove(node);
     nodesInOrder.remove(node);
-    bygones.onRemoved(entry.record);
+    removed.onRemoved(entry.record);
     doubts.onHeard(node);
     if (placement != null) {
       placement.setNode(node, entry.record.rack(), Placement.Use.DOWN);
@@ -321,11 +313,6 @@ public final class ClusterState {
   /** A copy, in order of number. */
   public List<Config> placedConfigs() {
     return Arrays.stream(configs).filter(Objects::nonNull).toList();
-  }
-
-  /** How many partitions a configuration governs. */
-  public static int partitionsIn(Config config) {
-    return config.stream() == null ? 1 : config.partitions().size();
   }
 
   private Config stamped(Config draft) {
@@ -386,7 +373,7 @@ public final class ClusterState {
     for (int node : last.nodeIds()) {
       NodeEntry entry = entry(node);
       entry.remove(number);
-      entry.heldPartitions -= partitionsIn(last);
+      entry.heldPartitions -= last.partitionCount();
       entry.lesserRoles -= last.isComplete(node) ? 0 : 1;
     }
     countPrimary(last, -1);
@@ -400,7 +387,7 @@ public final class ClusterState {
     if (config.primary().node() != NodeIds.NONE) {
       NodeEntry primary = entry(config.primary().node());
       primary.primaries += sign;
-      primary.ledPartitions += sign * partitionsIn(config);
+      primary.ledPartitions += sign * config.partitionCount();
       primary.lastAppointment = Math.max(primary.lastAppointment, config.term());
     }
   }
@@ -418,7 +405,7 @@ public final class ClusterState {
       NodeEntry entry = entry(change.nodes()[i]);
       entry.lastChange = version;
       entry.changes++;
-      entry.heldPartitions += change.named[i] * partitionsIn(config);
+      entry.heldPartitions += change.named[i] * config.partitionCount();
       entry.lesserRoles += change.lesser[i];
       if (change.named[i] > 0) {
         entry.add(partition);
@@ -459,27 +446,12 @@ public final class ClusterState {
     if (config.stream() != null) {
       // The first streams differ by a partition at most, and were laid out as equals.
       boolean isFirst = config.partition() < plan().firstNumber() + plan().streams();
-      int weight = isFirst ? plan().partitions() / plan().streams() : partitionsIn(config);
+      int weight = isFirst ? plan().partitions() / plan().streams() : config.partitionCount();
       placement().setWeight(config.partition(), weight);
     }
     placement()
         .setPartition(
             config.partition(), contains(holders, primary) ? primary : NodeIds.NONE, holders);
-  }
-
-  private void record(Event event) {
-    long number = event.number() != 0 || history.isEmpty() ? 0 : history.getLast().number();
-    history.add(
-        new Event(
-            Math.max(event.number(), number + 1),
-            event.wallMillis(),
-            event.kind(),
-            event.subject(),
-            event.other(),
-            event.reason()));
-    if (history.size() > HISTORY_EVENTS) {
-      history.removeFirst();
-    }
   }
 
   public boolean hasPlan() {
@@ -552,21 +524,9 @@ public final class ClusterState {
     return isLaidOut() && partition >= 0 && partition < plan().partitions();
   }
 
-  /** Names the number for an operator, who knows only of partitions. */
+  /** As {@link Config#name}. */
   public String nameOf(int number) {
-    return hasConfig(number) ? nameOf(configs[number]) : "partition " + number;
-  }
-
-  public static String nameOf(Config config) {
-    if (config.stream() == null) {
-      return "partition " + config.partition();
-    }
-    // One that was gathered may have thousands of runs.
-    PartitionRanges all = config.partitions();
-    return all.runs().size() <= MOST_NAMED_RUNS
-        ? "stream %d (partitions %s)".formatted(config.partition(), all)
-        : "stream %d (%d partitions between %d and %d)"
-            .formatted(config.partition(), all.size(), all.first(), all.at(all.size() - 1));
+    return hasConfig(number) ? configs[number].name() : "partition " + number;
   }
 
   /** The partition's own configuration, or its stream's. It also takes a stream's number. */
@@ -674,7 +634,7 @@ public final class ClusterState {
         Charter.runsOf(ids),
         enabledSchema(),
         schemaVersion(),
-        level() < Levels.SECOND ? List.of() : bygones.removals());
+        level() < Levels.SECOND ? List.of() : removed.removals());
   }
 
   public long reconfigurations() {
@@ -683,6 +643,6 @@ public final class ClusterState {
 
   /** Oldest first. */
   public List<Event> history() {
-    return List.copyOf(history);
+    return history.oldestFirst();
   }
 }

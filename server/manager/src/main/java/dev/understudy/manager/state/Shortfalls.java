@@ -28,7 +28,7 @@ final class Shortfalls {
   void forget(Config ended) {
     unsettled.set(ended.partition(), false);
     if (underReplicated.set(ended.partition(), false)) {
-      shortPartitions -= ClusterState.partitionsIn(ended);
+      shortPartitions -= ended.partitionCount();
     }
   }
 
@@ -36,7 +36,7 @@ final class Shortfalls {
     int partition = config.partition();
     boolean isShort = config.lastingMembers() < state.plan().replicas();
     if (underReplicated.set(partition, isShort)) {
-      shortPartitions += (isShort ? 1 : -1) * ClusterState.partitionsIn(config);
+      shortPartitions += (isShort ? 1 : -1) * config.partitionCount();
       shortSinceNanos[partition] = clock.getAsLong();
     }
     boolean whole =
@@ -44,7 +44,7 @@ final class Shortfalls {
     unsettled.set(partition, !(whole && isAtRest(config)));
   }
 
-  boolean isAtRest(Config config) {
+  private boolean isAtRest(Config config) {
     boolean atRest =
         config.members().size() <= state.plan().replicas()
             && config.members().contains(config.primary())

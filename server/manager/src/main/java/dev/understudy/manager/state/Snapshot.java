@@ -25,10 +25,10 @@ public final class Snapshot implements Iterator<byte[]> {
     first.newSchemas.addAll(state.schemas);
     first.enabledSchema = state.enabledSchema();
     first.events.addAll(state.history());
-    state.bygones().removedNodes().forEach(first::addRemoved);
+    state.removed().removedNodes().forEach(first::addRemoved);
     first.savedDoubts = state.doubts().save();
     first.doubtsConfirmed = state.doubts().areConfirmed();
-    first.replacedDisks.addAll(state.bygones().replacedDisks());
+    first.replacedDisks.addAll(state.removed().replacedDisks());
     first.unseatedManagers.addAll(state.unseatedManagers());
     first.rebuildOrders.addAll(state.rebuildOrders());
     chunks.add(() -> first);

@@ -1,6 +1,7 @@
 package dev.understudy.manager.work;
 
 import dev.understudy.env.Environment;
+import dev.understudy.env.SlicedWalk;
 import dev.understudy.env.Work;
 import dev.understudy.manager.index.PartitionList;
 import dev.understudy.manager.index.PartitionQueue;
@@ -19,6 +20,8 @@ import java.util.function.IntConsumer;
 
 /** What one leadership has to look at, now or later. Once it has ended, none of its timers fire. */
 public final class Agenda {
+  private static final int PARTITIONS_IN_A_TURN = 200;
+
   private static final long SLOT_NANOS = 20_000_000L;
   private static final int MAX_EVENTS_PER_BATCH = 1000;
 
@@ -283,5 +286,10 @@ public final class Agenda {
 
   public void end() {
     ended = true;
+  }
+
+  /** For work on many partitions. A leader that did it in one turn would be deposed. */
+  public SlicedWalk walk() {
+    return new SlicedWalk(this::after, PARTITIONS_IN_A_TURN);
   }
 }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** Penalties that double with each offence, and are forgotten after five quiet minutes. */
 public final class Backoff {
   private static final long MEMORY_NANOS = 300_000_000_000L;
+  private static final long FIRST_MENDING_NANOS = 30_000_000_000L;
 
   private final Agenda agenda;
   private final long firstNanos;
@@ -20,6 +21,11 @@ public final class Backoff {
     this.firstNanos = firstNanos;
     this.longestNanos = longestNanos;
     agenda.every(MEMORY_NANOS / 10, this::forget);
+  }
+
+  /** For a fault that takes an operator to mend, such as a firewall or a full disk. */
+  public static Backoff untilMended(Agenda agenda) {
+    return new Backoff(agenda, FIRST_MENDING_NANOS, 8 * FIRST_MENDING_NANOS);
   }
 
   /** A key for an ordered pair, such as a partition and a node. */

@@ -1,6 +1,7 @@
 package dev.understudy.manager.placement;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -87,6 +88,33 @@ class SpacePlacementTest {
       }
       fleet.settle();
     }
+  }
+
+  @Test
+  void aFullNodeMayTakeSmallerCopiesThatLeaveItHalfOfItsReserve() {
+    int[] others = {1, 2};
+    report(node -> 1000);
+
+    reportFull(0, 150_000);
+    assertTrue(fleet.placement.gainsRoomByCopies(0, 7, others));
+    reportFull(0, 120_000);
+    assertFalse(fleet.placement.gainsRoomByCopies(0, 7, others));
+  }
+
+  /** It has 10,000 bytes free, and a reserve of 100,000. */
+  private void reportFull(int node, long bytes) {
+    fleet.placement.setDisk(
+        node,
+        new DiskUse(
+            Room.FULL,
+            bytes,
+            10_000,
+            100_000,
+            bytes - 90_000,
+            bytes,
+            held(node),
+            List.of(),
+            false));
   }
 
   @Test

@@ -16,6 +16,7 @@ import dev.understudy.protocol.wire.Records;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,6 +31,19 @@ class StreamLayoutTest {
 
   private static ClusterState empty() {
     return new ClusterState(() -> 1, ClusterState.Listener.NONE);
+  }
+
+  @Test
+  void onlyLonePartitionsCrowdALoop() {
+    ClusterPlan alone = new ClusterPlan(300_000, 3, 9);
+    assertEquals(
+        List.of(true, false, false),
+        Stream.of(
+                alone.warningOfCrowding(44),
+                alone.warningOfCrowding(45),
+                alone.withoutStreams().with(144).warningOfCrowding(9))
+            .map(Optional::isPresent)
+            .toList());
   }
 
   private static ClusterState laidOut(ClusterPlan plan) {

@@ -33,16 +33,22 @@ final class Gifts {
   /** Each handover costs every member a configuration, whatever the partition's work. */
   private static final int MOST_AT_ONCE = 256;
 
+  /** Moving a partition with so small a part of the mean work would shorten no queue. */
+  private static final int SLIGHT_DIVISOR = 5;
+
   /** Less lateness is no reason to keep a partition. */
   private static final long SLIGHTLY_LATE_MICROS = 20_000;
 
   /** By then peers that were swamped at the same moment are never idle. */
   private static final long STUCK_NANOS = 1_500_000_000L;
 
+  /** A queue that has grown so long in its clients has lasted too. */
+  private static final long STUCK_HELD_MICROS = 150_000;
+
   private final ReplicaHost host;
   private final Map<Integer, Receiver> peers;
   private final Map<Integer, Long> askedNanos = new HashMap<>();
-  private MoveRule.Giver giver = new MoveRule.Giver(new Load(0, 0, 0, 0, 0), 0, 0, false, false);
+  private MoveRule.Giver giver = new MoveRule.Giver(new Load(0, 0, 0, 0, 0), 0, 0, 0, false, false);
   private long longSinceNanos;
   private long givenUntilNanos;
 
@@ -52,19 +58,16 @@ final class Gifts {
     longSinceNanos = host.parts.env().nanos();
   }
 
-  void onTick(Load own, long standingMicros, boolean isShedding, long now) {
+  void onTick(Load own, long standingMicros, long heldMicros, boolean isShedding, long now) {
     long sum = 0;
     for (Receiver peer : peers.values()) {
       sum += peer.told().workMicros();
     }
     longSinceNanos = own.queueMicros() < MoveRule.LONG_QUEUE_MICROS ? now : longSinceNanos;
+    boolean isStuck = now - longSinceNanos >= STUCK_NANOS || heldMicros >= STUCK_HELD_MICROS;
     giver =
         new MoveRule.Giver(
-            own,
-            standingMicros,
-            sum / Math.max(1, peers.size()),
-            now - longSinceNanos >= STUCK_NANOS,
-            isShedding);
+            own, standingMicros, heldMicros, sum / Math.max(1, peers.size()), isStuck, isShedding);
   }
 
   boolean hasLatelyGiven(long now) {
@@ -97,7 +100,8 @@ final class Gifts {
    */
   long shed(long wantedMicros, long troubledNanos, long now) {
     List<Primary> movable = movable(now);
-    movable.removeIf(primary -> workOf(primary) == 0);
+    long meanMicros = giver.load().workMicros() / Math.max(1, giver.load().primaries());
+    movable.removeIf(primary -> workOf(primary) <= meanMicros / SLIGHT_DIVISOR);
     movable.sort(Comparator.comparingLong(primary -> -workOf(primary)));
     Map<Receiver, List<Integer>> chosen = new LinkedHashMap<>();
     long givenMicros = 0;
@@ -112,8 +116,7 @@ final class Gifts {
         }
       }
     }
-    chosen.forEach(
-        (to, partitions) -> ask(to, partitions, Math.max(1, giver.standingMicros() / 1000)));
+    chosen.forEach((to, partitions) -> ask(to, partitions, Math.max(1, giver.waitMicros() / 1000)));
     return givenMicros;
   }
 

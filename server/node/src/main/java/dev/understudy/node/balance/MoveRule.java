@@ -8,8 +8,9 @@ import dev.understudy.node.link.PeerMessage.Load;
  * numbers.
  *
  * @param recentLoad the receiver's highest of the last seconds
+ * @param givenMicros the work that it has just been given, which its figures count already
  */
-record MoveRule(Giver giver, Load to, double recentLoad) {
+record MoveRule(Giver giver, Load to, double recentLoad, long givenMicros) {
   /** Batches make a busy thread's share misleading, so beyond this only its queue counts. */
   private static final double MOST_TRUSTED_LOAD = 0.8;
 
@@ -20,7 +21,12 @@ record MoveRule(Giver giver, Load to, double recentLoad) {
 
   private static final double IDLE_SPREAD_MILLIS = 0.25;
 
-  /** Enough for a node that is still nearly full to go on shedding, and slowly. */
+  /** Chance fills a node only with the calls that are in flight, and leaves few in its clients. */
+  private static final long MOST_BY_CHANCE_MICROS = 150_000;
+
+  private static final long MOST_HELD_BY_CHANCE_MICROS = 50_000;
+
+  /** Enough for a node that has not been idle for seconds to shed, slowly, until it has room. */
   private static final double FEARED_MILLIS = 35;
 
   /** Chance leaves a node no less of an equal one's work than this. */
@@ -32,11 +38,14 @@ record MoveRule(Giver giver, Load to, double recentLoad) {
   private static final double FULL_LOAD = 0.85;
   private static final double NEVER_IDLE_LOAD = 0.95;
 
+  /** A peer that was in the same overload counts as busier until that has ended everywhere. */
+  private static final double RESTED_LOAD = 0.9;
+
   /** Near the peak, equal nodes' queues differ widely, but their work by less than this. */
   private static final double CLEARLY_LESS_WORK = 0.8;
 
   /** A node with a longer queue has no room, however much longer another's is. */
-  private static final long SHORT_QUEUE_MICROS = 40_000;
+  static final long SHORT_QUEUE_MICROS = 40_000;
 
   /** A node is stuck if it keeps one as long. */
   static final long LONG_QUEUE_MICROS = 300_000;
@@ -50,12 +59,30 @@ record MoveRule(Giver giver, Load to, double recentLoad) {
    * The node that the work leaves.
    *
    * @param standingMicros the least that its calls have lately waited
+   * @param heldMicros the least that its clients have lately held writes back
    * @param usualWorkMicros what its peers lead, on average
    * @param isStuck whether its queue has stayed very long
-   * @param isShedding whether it has begun. It then goes on until it has room for a burst.
+   * @param isShedding whether it has begun, or is never idle. It goes on until it has room for a
+   *     burst.
    */
   record Giver(
-      Load load, long standingMicros, long usualWorkMicros, boolean isStuck, boolean isShedding) {
+      Load load,
+      long standingMicros,
+      long heldMicros,
+      long usualWorkMicros,
+      boolean isStuck,
+      boolean isShedding) {
+    long waitMicros() {
+      return standingMicros + heldMicros;
+    }
+
+    /** The part of its wait that chance does not explain, beside a peer that has rested. */
+    long beyondChanceMicros() {
+      return Math.max(
+          Math.min(waitMicros(), load.queueMicros()) - MOST_BY_CHANCE_MICROS,
+          heldMicros - MOST_HELD_BY_CHANCE_MICROS);
+    }
+
     /** A node that leads little is busy as a backup, and that stays with it. */
     long fullWorkMicros() {
       return Math.max(1, Math.max(load.workMicros(), usualWorkMicros));
@@ -64,7 +91,7 @@ record MoveRule(Giver giver, Load to, double recentLoad) {
 
   /** What each call of that work gains. It is negative for a move that is not worth its pause. */
   double gainMillis(long workMicros) {
-    double here = millis(giver.standingMicros);
+    double here = millis(giver.waitMicros());
     if (giver.isShedding && load(giver.load) > MOST_TRUSTED_LOAD) {
       here += FEARED_MILLIS;
     }
@@ -74,7 +101,7 @@ record MoveRule(Giver giver, Load to, double recentLoad) {
     if (isWorthATry(workMicros)) {
       return gain;
     }
-    return hasRoom(workMicros) ? gain - chanceMillis() : -MARGIN_MILLIS;
+    return hasRoom(workMicros) ? gain - chanceMillis(here) : -MARGIN_MILLIS;
   }
 
   /**
@@ -84,9 +111,10 @@ record MoveRule(Giver giver, Load to, double recentLoad) {
   boolean mayEven(long workMicros) {
     double after = load(to) + cost(workMicros);
     return new MoveRule(
-                    new Giver(to, to.queueMicros(), giver.usualWorkMicros, false, false),
+                    new Giver(to, to.queueMicros(), 0, giver.usualWorkMicros, false, false),
                     giver.load,
-                    load(giver.load))
+                    load(giver.load),
+                    0)
                 .gainMillis(0)
             < 0
         && to.queueMicros() < SHORT_QUEUE_MICROS
@@ -107,13 +135,14 @@ record MoveRule(Giver giver, Load to, double recentLoad) {
    * Callers that wait for their answers pile up at whichever node is a little slower just then, and
    * leave the others partly idle. Those would be as busy with the same work.
    */
-  private double chanceMillis() {
+  private double chanceMillis(double hereMillis) {
     double load = Math.max(recentLoad, Math.max(load(to), to.latestBusyPercent() / 100.0));
     double work = workAfter(0);
-    if (getsMoreDone()) {
-      return spreadMillis(load / work);
-    }
-    return spreadMillis(work > LEAST_WORK_BY_CHANCE ? load / Math.min(1, work) : load);
+    boolean scales = getsMoreDone() || (work > LEAST_WORK_BY_CHANCE && work < 1);
+    double spread = spreadMillis(scales ? load / work : load);
+    return load < RESTED_LOAD
+        ? Math.min(spread, hereMillis - millis(giver.beyondChanceMicros()))
+        : spread;
   }
 
   private boolean getsMoreDone() {
@@ -128,14 +157,21 @@ record MoveRule(Giver giver, Load to, double recentLoad) {
 
   /**
    * On a fleet of noisy machines, no peer may ever look well. It is enough if one gets more done,
-   * or has far less to do.
+   * or has far less to do, and has not just come out of the same overload.
    */
   private boolean isWorthATry(long workMicros) {
     return giver.isStuck
         && to.queueMicros()
             < Math.min(LONG_QUEUE_MICROS, giver.load.queueMicros() / SHORTER_DIVISOR)
-        && (getsMoreDone() || workAfter(workMicros) <= LEAST_WORK_BY_CHANCE)
-        && cost(workMicros) <= SMALL_COST;
+        && (getsMoreDone()
+            || keepsUpWhileGiverFallsBehind()
+            || (workAfter(workMicros) <= LEAST_WORK_BY_CHANCE && recentLoad < RESTED_LOAD))
+        && cost(givenMicros + workMicros) <= SMALL_COST;
+  }
+
+  /** A thread that works in batches is never idle, long before it is full. Its queue shows that. */
+  private boolean keepsUpWhileGiverFallsBehind() {
+    return giver.heldMicros >= LONG_QUEUE_MICROS && to.queueMicros() < SHORT_QUEUE_MICROS;
   }
 
   /** What the receiver would lead, as a share of what the giver leads now. */

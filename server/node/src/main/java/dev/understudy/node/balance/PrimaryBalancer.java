@@ -1,8 +1,10 @@
 package dev.understudy.node.balance;
 
+import dev.understudy.env.Nanos;
 import dev.understudy.node.link.Link;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.link.PeerMessage.Load;
+import dev.understudy.node.replica.due.DueTurns;
 import dev.understudy.node.replica.protocol.ReplicaHost;
 import dev.understudy.protocol.wire.Levels;
 import java.util.LinkedHashMap;
@@ -37,6 +39,9 @@ public final class PrimaryBalancer {
    */
   private static final double PACE = 2.5;
 
+  /** The same for the queue in its clients, in which each step takes longer to show. */
+  private static final double HELD_PACE = 1.25;
+
   /** Handovers are cheapest while the queue is short. */
   private static final double LEAST_PACE = 0.2;
 
@@ -62,14 +67,19 @@ public final class PrimaryBalancer {
   /** A write passes its primary's loop so often, and only one pass is timed. */
   private static final int PASSES = 3;
 
+  /** A queue that has not emptied for so long is more than a burst. */
+  private static final long STANDING_NANOS = 100_000_000L;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private final NodeParts parts;
   private final ReplicaHost host;
+  private final DueTurns dueTurns;
   private final Map<Integer, Receiver> peers = new LinkedHashMap<>();
   private final Gifts gifts;
   private final Invitations invitations;
-  private final StandingQueue standing = new StandingQueue();
+  private final StandingQueue standing = new StandingQueue(STANDING_NANOS);
+  private final ClientQueue held = new ClientQueue();
   private Load announced = new Load(0, 0, 0, -1, 0);
   private long tickedNanos;
   private long steppedNanos;
@@ -83,8 +93,9 @@ public final class PrimaryBalancer {
   /** The share of its work that is due to go. It is negative after a step that gave more. */
   private double dueShare;
 
-  public PrimaryBalancer(ReplicaHost host) {
+  public PrimaryBalancer(ReplicaHost host, DueTurns dueTurns) {
     this.host = host;
+    this.dueTurns = dueTurns;
     parts = host.parts;
     gifts = new Gifts(host, peers);
     invitations = new Invitations(peers.values(), parts.log());
@@ -108,7 +119,13 @@ public final class PrimaryBalancer {
     }
     followPeers(elapsedNanos, now);
     isShedding &= arrears > 0;
-    gifts.onTick(own, standing.nanos() / 1000, isShedding, now);
+    // Timers and messages take all the time that callers leave, and hold none of them up.
+    boolean isFlatOut =
+        own.busyPercent() == 100
+            && !host.work.isDominated()
+            && !dueTurns.hasGivenOneSince(now - Nanos.SECOND);
+    long heldNanos = held.growth() > 0 ? held.nanos() : 0;
+    gifts.onTick(own, standing.nanos() / 1000, heldNanos / 1000, isShedding || isFlatOut, now);
     double gainMillis = gifts.bestGainMillis();
     gainSinceNanos = gainMillis <= 0 ? NEVER : Math.min(gainSinceNanos, now);
     count(
@@ -136,14 +153,21 @@ public final class PrimaryBalancer {
         (double) Math.max(0, lateNanos - USUAL_TURN_NANOS) / (double) Math.max(1, elapsedNanos);
     lostShare += (1 - Math.exp(-(double) elapsedNanos / LOST_SPAN_NANOS)) * (lost - lostShare);
     long waitNanos =
-        Math.max(lateNanos + host.work.waits.takeMeanNanos(now), host.links.gauge.backlogNanos());
+        Math.max(
+            lateNanos + host.work.waits.takeMeanNanos(host.primaries() > 0, now),
+            host.links.gauge.backlogNanos());
     int passes = host.links.gauge.isLoopRestless() ? PASSES : 1;
     standing.add(passes * (host.work.isDominated() ? lateNanos : waitNanos), now);
     long latestNanos = Math.min(waitNanos, (long) (2 * queueNanos) + MOST_SUDDEN_NANOS);
     double weight = (double) Math.min(elapsedNanos, 2 * tickNanos) / SMOOTHING_NANOS;
     queueNanos += Math.min(1, weight) * ((double) latestNanos - queueNanos);
+    held.onTick(
+        host.work.ages.takeMeanNanos(),
+        queueNanos / 1000 >= MoveRule.SHORT_QUEUE_MICROS && !host.work.isDominated(),
+        host.primaries(),
+        now);
     return new Load(
-        (long) (queueNanos / 1000),
+        ((long) queueNanos + held.nanos()) / 1000,
         host.links.gauge.busyPercent(),
         host.links.gauge.latestBusyPercent(),
         host.primaries(),
@@ -202,7 +226,8 @@ public final class PrimaryBalancer {
       double grownMillis =
           Math.min(MOST_GROWTH_MILLIS, (double) (tickedNanos - troubledNanos) / 1e6);
       double growth = gainMillis / Math.max(LEAST_GROWTH_MILLIS, grownMillis);
-      dueShare = Math.min(1, dueShare + Math.max(LEAST_PACE, PACE * growth) * millis / 1000);
+      double pace = held.nanos() > standing.nanos() / 2 ? HELD_PACE * held.growth() : PACE * growth;
+      dueShare = Math.min(1, dueShare + Math.max(LEAST_PACE, pace) * millis / 1000);
     }
   }
 

@@ -61,11 +61,11 @@ final class Receiver {
     Load expected =
         new Load(
             (long) Math.max(queueMicros, lateMicros),
-            new MoveRule(giver, told, recentLoad).busyPercentWith(givenWorkMicros),
+            new MoveRule(giver, told, recentLoad, 0).busyPercentWith(givenWorkMicros),
             told.latestBusyPercent(),
             told.primaries() + givenPrimaries,
             told.workMicros() + givenWorkMicros);
-    return new MoveRule(giver, expected, recentLoad);
+    return new MoveRule(giver, expected, recentLoad, givenWorkMicros);
   }
 
   void onGiven(long workMicros, long now) {

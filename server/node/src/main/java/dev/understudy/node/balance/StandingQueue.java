@@ -7,7 +7,7 @@ import java.util.ArrayDeque;
  * queue empties in between. Leading less would not end those, as writes also wait for its acks.
  */
 final class StandingQueue {
-  private static final long SPAN_NANOS = 100_000_000L;
+  private final long spanNanos;
 
   /** Those that no later one undercuts, so the first is the least. */
   private final ArrayDeque<Sample> rising = new ArrayDeque<>();
@@ -17,13 +17,17 @@ final class StandingQueue {
   /** A wait holds until the next is taken, so one pause never fills the span. */
   private record Sample(long waitNanos, long untilNanos) {}
 
+  StandingQueue(long spanNanos) {
+    this.spanNanos = spanNanos;
+  }
+
   void add(long waitNanos, long now) {
     while (!rising.isEmpty() && rising.getLast().waitNanos >= latestNanos) {
       rising.removeLast();
     }
     rising.add(new Sample(latestNanos, now));
     latestNanos = waitNanos;
-    while (now - rising.getFirst().untilNanos > SPAN_NANOS) {
+    while (now - rising.getFirst().untilNanos > spanNanos) {
       rising.removeFirst();
     }
   }

@@ -88,7 +88,7 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
         partitions[count++] = request.partition();
       }
     }
-    calls.replicas.readAhead.expect(partitions, count);
+    calls.replicas.expect(partitions, count);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.understudy.node.consumers;
 
 import dev.understudy.env.Environment;
+import dev.understudy.env.Throttle;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.replica.Replicas;
 import dev.understudy.node.replica.due.PrimaryTerm;
@@ -30,7 +31,6 @@ public final class ConsumerGroups {
   private static final long SAVE_GAP_NANOS = 1_000_000;
 
   private static final int MOST_LACKING = 256;
-  private static final long ALARM_GAP_NANOS = 60_000_000_000L;
 
   final NodeParts parts;
   final Map<String, GroupQueue> queues = new LinkedHashMap<>();
@@ -43,7 +43,7 @@ public final class ConsumerGroups {
   /** With the time of the first change, oldest first. */
   private final Map<GroupProgress, Long> unsaved = new LinkedHashMap<>();
 
-  private final Map<String, Long> alarmedNanos = new LinkedHashMap<>(0);
+  private final Map<String, Throttle> alarms = new LinkedHashMap<>(0);
   private long pulsedNanos;
 
   public ConsumerGroups(NodeParts parts, Replicas replicas) {
@@ -221,8 +221,8 @@ public final class ConsumerGroups {
 
   void alarm(String text) {
     long now = parts.clock().turnNanos();
-    alarmedNanos.values().removeIf(nanos -> now - nanos >= ALARM_GAP_NANOS);
-    if (alarmedNanos.putIfAbsent(text, now) == null) {
+    alarms.values().removeIf(each -> !each.isQuiet(now));
+    if (alarms.computeIfAbsent(text, unused -> Throttle.ofAlarms()).lets(now)) {
       parts.env().log(Environment.Level.ALARM, text);
     }
   }

@@ -5,7 +5,7 @@ import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.Role;
 import dev.understudy.protocol.Room;
 import dev.understudy.protocol.report.DiskUse;
-import dev.understudy.state.Holdbacks;
+import dev.understudy.state.HeldBackPartitions;
 import dev.understudy.state.NodeState;
 import dev.understudy.state.PartitionState;
 import dev.understudy.state.ReplicatedState;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of a {@link LogKeeper}, which holds none of any partition. */
 final class NoState implements NodeState {
-  private final Holdbacks holdbacks = new Holdbacks();
+  private final HeldBackPartitions holdbacks = new HeldBackPartitions();
   private final Supplier<DiskUse> diskUse;
 
   NoState(Supplier<DiskUse> diskUse) {
@@ -108,7 +108,7 @@ final class NoState implements NodeState {
   }
 
   @Override
-  public @Nullable ProcessDamage ailment() {
+  public @Nullable ProcessDamage processDamage() {
     return null;
   }
 
@@ -121,12 +121,12 @@ final class NoState implements NodeState {
   }
 
   @Override
-  public Holdbacks holdbacks() {
+  public HeldBackPartitions holdbacks() {
     return holdbacks;
   }
 
   @Override
-  public BlockedKeys jams() {
+  public BlockedKeys blockedKeys() {
     throw new UnsupportedOperationException("no message passes here");
   }
 

@@ -1,6 +1,7 @@
 package dev.understudy.node.link;
 
 import dev.understudy.env.Environment;
+import dev.understudy.env.Throttle;
 import dev.understudy.protocol.NodeIds;
 import java.util.List;
 import java.util.Map;
@@ -12,10 +13,9 @@ public final class ClockWatch {
   public static final String SPLIT_ALARM = "The clocks disagree";
 
   private static final long HARMFUL_SPLIT_MILLIS = 10_000;
-  private static final long ALARM_GAP_NANOS = 60_000_000_000L;
 
   private final Links links;
-  private long quietUntilNanos;
+  private final Throttle alarms = Throttle.ofAlarms();
 
   ClockWatch(Links links) {
     this.links = links;
@@ -30,9 +30,7 @@ public final class ClockWatch {
     compare();
     ClusterTime time = links.clock.cluster;
     time.agreedOffsetMicros().ifPresent(links.log::keepTimeOffset);
-    if (links.clock.awakeNanos() < quietUntilNanos) {
-      return;
-    }
+
     if (time.jumpedMillis() != 0) {
       raise(
           "%s %s by %d ms, and the cluster keeps to its old time. If the new one is right, run `accept-clocks`."
@@ -48,8 +46,9 @@ public final class ClockWatch {
   }
 
   private void raise(String alarm) {
-    quietUntilNanos = links.clock.awakeNanos() + ALARM_GAP_NANOS;
-    links.env.log(Environment.Level.ALARM, alarm);
+    if (alarms.lets(links.clock.awakeNanos())) {
+      links.env.log(Environment.Level.ALARM, alarm);
+    }
   }
 
   /** A machine has one clock, however many loops it runs. */

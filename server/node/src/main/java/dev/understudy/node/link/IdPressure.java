@@ -2,6 +2,7 @@ package dev.understudy.node.link;
 
 import dev.understudy.env.Environment;
 import dev.understudy.state.NodeState;
+import dev.understudy.state.ids.RequestIds;
 
 /**
  * The longest window of request ids that this node has room for. Only a partition's log may decide
@@ -9,8 +10,6 @@ import dev.understudy.state.NodeState;
  */
 final class IdPressure {
   static final int NO_LIMIT = Integer.MAX_VALUE;
-
-  private static final int SHORTEST_MILLIS = 2000;
 
   /** Time for a shorter window to reach the primaries, and come back through their logs. */
   private static final long STEP_NANOS = 500_000_000L;
@@ -47,7 +46,8 @@ final class IdPressure {
             Environment.Level.WARN,
             "request ids take too much of the heap, so they expire early until fewer clients come");
       }
-      limitMillis = Math.max(SHORTEST_MILLIS, Math.min(limitMillis, usualMillis) / 2);
+      limitMillis =
+          Math.max(RequestIds.SHORTEST_WINDOW_MILLIS, Math.min(limitMillis, usualMillis) / 2);
       changedAt = awake;
     } else if (limitMillis != NO_LIMIT && awake - changedAt >= calmNanos()) {
       limitMillis = limitMillis >= usualMillis / 2 ? NO_LIMIT : 2 * limitMillis;

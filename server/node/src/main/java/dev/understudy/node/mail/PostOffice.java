@@ -73,7 +73,7 @@ public final class PostOffice {
     this.replicas = replicas;
     env = parts.env();
     clock = parts.clock();
-    blockedKeys = parts.state().jams();
+    blockedKeys = parts.state().blockedKeys();
     backlog = new LoopBacklog(blockedKeys, partitions);
     switchboard = parts.switchboard();
     self = parts.log().self().node();
@@ -222,13 +222,13 @@ public final class PostOffice {
   private final class Desk implements SystemWork {
     final MailSender sender;
     final Recipient recipient;
-    private final JamFeeders feeders;
+    private final BlockedKeySenders feeders;
     private final int partition;
 
     Desk(PrimaryTerm primaryTerm) {
       partition = primaryTerm.partition();
       sender = new MailSender(PostOffice.this, primaryTerm);
-      feeders = new JamFeeders(PostOffice.this, partition);
+      feeders = new BlockedKeySenders(PostOffice.this, partition);
       recipient = new Recipient(PostOffice.this, primaryTerm, feeders);
       desks.put(partition, this);
     }

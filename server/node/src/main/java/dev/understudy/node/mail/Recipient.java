@@ -23,7 +23,7 @@ final class Recipient {
 
   private final PostOffice office;
   private final PrimaryTerm primaryTerm;
-  private final JamFeeders feeders;
+  private final BlockedKeySenders feeders;
   private final Map<Integer, Arrival> bySource = new LinkedHashMap<>(0);
   private final Slots<Arrival>.Queue unlogged;
   private final Slots<Logged>.Queue running;
@@ -48,7 +48,7 @@ final class Recipient {
     }
   }
 
-  Recipient(PostOffice office, PrimaryTerm primaryTerm, JamFeeders feeders) {
+  Recipient(PostOffice office, PrimaryTerm primaryTerm, BlockedKeySenders feeders) {
     this.feeders = feeders;
     this.office = office;
     this.primaryTerm = primaryTerm;

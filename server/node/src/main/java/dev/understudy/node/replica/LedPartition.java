@@ -57,6 +57,7 @@ public abstract sealed class LedPartition permits LonePartition, PartitionInStre
     }
     primary.commitWait.endIfOver();
     if (request instanceof CallMessage.WriteRequest write) {
+      node.host.work.ages.add(node.parts.clock().wallMillis() - write.write().issuedMillis());
       writes.take(caller, write);
       watch();
     } else {

@@ -1,5 +1,6 @@
 package dev.understudy.node.replica;
 
+import dev.understudy.node.replica.admission.Admission;
 import dev.understudy.node.replica.protocol.Primary;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
@@ -25,8 +26,12 @@ import org.jspecify.annotations.Nullable;
 final class LedStream implements LedPartitions {
   final Replicas node;
   final Primary primary;
-  private final PartitionsInUse inUse;
+  final PartitionsInUse inUse;
+
+  /** Those that each commit must visit, since something other than a read waits for the state. */
   private final Set<PartitionInStream> waiting = new LinkedHashSet<>();
+
+  private final WaitingReads reads;
 
   /** Each message that runs asks about these, so they must not be looked for among all. */
   final Set<PartitionInStream> readBehindSystemWrites = new LinkedHashSet<>(0);
@@ -48,6 +53,7 @@ final class LedStream implements LedPartitions {
   LedStream(Replicas node, Primary primary) {
     this.node = node;
     this.primary = primary;
+    reads = new WaitingReads(node, primary);
     inUse = new PartitionsInUse(this, primary.replica.config().partitions());
     node.sweeps.add(inUse);
   }
@@ -103,8 +109,12 @@ final class LedStream implements LedPartitions {
   }
 
   /** Those with calls that are not at a worker. One may come several times. */
-  private Stream<PartitionInStream> busy() {
-    return Stream.of(waiting.stream(), ran.stream(), uncommitted.stream().map(Logged::partition))
+  private Stream<LedPartition> busy() {
+    return Stream.<Stream<? extends LedPartition>>of(
+            uncommitted.stream().map(Logged::partition),
+            ran.stream(),
+            waiting.stream(),
+            reads.partitions())
         .flatMap(each -> each);
   }
 
@@ -119,6 +129,7 @@ final class LedStream implements LedPartitions {
     if (partition.waits()) {
       waiting.add(partition);
     }
+    reads.note(partition);
     primary.watch();
   }
 
@@ -185,6 +196,12 @@ final class LedStream implements LedPartitions {
 
   @Override
   public void onApplied(long index) {
+    for (Logged logged : uncommitted) {
+      if (logged.index > index || !node.streamReadAhead.add(logged.partition)) {
+        break;
+      }
+    }
+    node.streamReadAhead.warmForCommit();
     while (!uncommitted.isEmpty() && uncommitted.element().index <= index) {
       Logged logged = uncommitted.remove();
       logged.partition.onCommitted(logged.lastOwnIndex, logged.index);
@@ -205,7 +222,7 @@ final class LedStream implements LedPartitions {
 
   @Override
   public void serveReads() {
-    forEachWaiting(each -> each.reads.serve());
+    reads.serve();
   }
 
   @Override
@@ -217,9 +234,14 @@ final class LedStream implements LedPartitions {
 
   @Override
   public void onTick(long nowNanos) {
-    forEachWaiting(each -> each.reads.expire(nowNanos));
+    reads.expire(nowNanos);
     if (!primary.canCommit()) {
-      busy().forEach(each -> each.allowance.onTick());
+      // They are stuck together, so one speaks for all.
+      busy()
+          .map(each -> each.allowance)
+          .filter(each -> each.bytes() > 0)
+          .findFirst()
+          .ifPresent(Admission.Allowance::onTick);
     }
   }
 
@@ -234,6 +256,7 @@ final class LedStream implements LedPartitions {
               each.reads.abandon();
             });
     waiting.clear();
+    reads.clear();
     uncommitted.clear();
   }
 
@@ -256,7 +279,7 @@ final class LedStream implements LedPartitions {
 
   @Override
   public boolean hasWaitingReads() {
-    return !waiting.isEmpty() && waiting.stream().anyMatch(each -> !each.reads.isEmpty());
+    return reads.areAny();
   }
 
   @Override

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** A partition of a {@link LedStream}. Its entries become sections, with indexes of its own. */
 final class PartitionInStream extends LedPartition {
   private final LedStream stream;
-  private final PartitionCalls.InStream applied;
+  final PartitionCalls.InStream applied;
   private long lastIndex;
   private long lastTerm;
 
@@ -121,10 +121,9 @@ final class PartitionInStream extends LedPartition {
     awaitTheState();
   }
 
-  /** Whether it needs a visit that no commit of its own will bring. */
+  /** Whether more than a read needs a visit that no commit of its own will bring. */
   boolean waits() {
-    return !reads.isEmpty()
-        || writes.awaitsTheState()
+    return writes.awaitsTheState()
         || state.appliedIndex() < committedIndex
         || (!writes.isOpened() && stream.awaitsOpening(applied));
   }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * came: every required follower has either a lease running now, or has answered since (L2).
  */
 final class Reads {
-  private static final long PATIENCE_NANOS = 3_000_000_000L;
+  static final long PATIENCE_NANOS = 3_000_000_000L;
 
   /** Sooner than a client sends a read again. */
   private static final long SLOW_NANOS = 100_000_000L;
@@ -45,6 +45,11 @@ final class Reads {
 
   boolean isEmpty() {
     return waiting.isEmpty();
+  }
+
+  /** When the read came that is served next. There must be one. */
+  long nextTakenNanos() {
+    return waiting.oldest().takenNanos;
   }
 
   boolean hasLightCaller() {

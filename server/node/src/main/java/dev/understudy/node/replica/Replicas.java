@@ -52,13 +52,14 @@ public final class Replicas {
   public final DueTurns dueTurns;
   final StreamSweeps sweeps;
   final LargeResults largeResults;
-  final Slots<Writes.Taken> takenWrites = new Slots<>();
+  final Slots<TakenWrite> takenWrites = new Slots<>();
   final Slots<Reads.Taken> takenReads = new Slots<>();
 
   /** The entries that wait for the end of the turn, in a list for each partition. */
   final Slots<List<Entry>> ran = new Slots<>();
 
   public final ReadAhead readAhead;
+  final StreamReadAhead streamReadAhead = new StreamReadAhead(this);
   public final Counters counters;
 
   /** The version of a heap service's code that the managers have enabled, if it has versions. */
@@ -259,6 +260,14 @@ public final class Replicas {
     host.pushedConfigs.takeAll();
   }
 
+  /** A hint that requests for the first so many come next. */
+  public void expect(int[] partitions, int count) {
+    readAhead.expect(partitions, count);
+    if (!host.ownership.streams().isEmpty()) {
+      streamReadAhead.expect(partitions, count);
+    }
+  }
+
   /** Gives a request to its partition's primary. Returns false if that is not here. */
   public boolean offer(Caller caller, CallMessage.Request request) {
     return host.failoverBacklog.keeps(caller, request) || offerNow(caller, request);
@@ -335,7 +344,7 @@ public final class Replicas {
   public void onLongCall(int partition, long nanos) {
     Primary primary = host.primaryOf(host.numberOf(partition));
     if (primary != null) {
-      host.work.add(primary, nanos);
+      host.work.onLongCall(primary, nanos);
     }
   }
 

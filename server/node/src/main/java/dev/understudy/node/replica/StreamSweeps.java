@@ -1,6 +1,7 @@
 package dev.understudy.node.replica;
 
 import dev.understudy.env.Environment;
+import dev.understudy.node.replica.due.DueTurns;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -15,9 +16,6 @@ final class StreamSweeps {
 
   /** About a fifth of a step's time. */
   private static final int BUDGET = 8 * PartitionsInUse.WAKING_COST;
-
-  /** With a longer queue at the workers, a step wakes only one partition. */
-  private static final long SHORT_QUEUE_NANOS = 4_000_000;
 
   private final Replicas node;
   private final Environment env;
@@ -74,7 +72,8 @@ final class StreamSweeps {
   /** Streams take turns, so that one with a long way to go keeps no other's timers waiting. */
   private void step() {
     isStepDue = false;
-    boolean isBusy = node.parts.state().queueNanos() > SHORT_QUEUE_NANOS;
+    // With a longer queue at the workers, a step wakes only one partition.
+    boolean isBusy = node.parts.state().queueNanos() > DueTurns.SHORT_QUEUE_NANOS;
     int left = isBusy ? PartitionsInUse.WAKING_COST : BUDGET;
     while (left > 0 && !sweeping.isEmpty()) {
       PartitionsInUse next = sweeping.remove();

@@ -3,6 +3,7 @@ package dev.understudy.node.replica;
 import dev.understudy.env.Slots;
 import dev.understudy.node.link.NodeClock;
 import dev.understudy.node.link.RunTimes;
+import dev.understudy.node.replica.TakenWrite.RetryId;
 import dev.understudy.node.replica.admission.Admission;
 import dev.understudy.node.replica.admission.LargeResults;
 import dev.understudy.node.replica.due.SystemWork;
@@ -13,7 +14,6 @@ import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.IdRules;
-import dev.understudy.protocol.Place;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.service.Versions;
@@ -42,16 +42,13 @@ public final class Writes {
    */
   private static final int STUCK_PATIENCES = 3;
 
-  /** Of a conversion, which makes about 1 MB. */
-  private static final int UNCOMMITTED_PARTS = 5;
-
   /** Sooner than a client sends a write again. */
   private static final long SLOW_NANOS = 50_000_000L;
 
   /** Enough for a usual delete. */
   private static final int SMALL_COMMAND_BYTES = 1 << 10;
 
-  private final LedPartition led;
+  final LedPartition led;
   private final Primary primary;
   private long lastNumberedMillis;
   private int idWindowMillis;
@@ -70,7 +67,7 @@ public final class Writes {
 
   private SystemWork[] works;
 
-  private final PartitionState.Completed onCompleted = new OwnEntries();
+  private final PartitionState.Completed onCompleted = new OwnEntry(this, 0);
   private long lastLoggedIndex;
 
   /** The write whose run is being timed, or 0. */
@@ -80,7 +77,7 @@ public final class Writes {
   private long sampledNanos;
 
   /** Writes that have run, and whose outcome the entry that carries them will bring. */
-  private final ArrayDeque<Taken> awaitingCarrier = new ArrayDeque<>(0);
+  final ArrayDeque<TakenWrite> awaitingCarrier = new ArrayDeque<>(0);
 
   /** The version of a heap service's code to which the state has been asked to pass. */
   private long askedVersion = Versions.UNNAMED;
@@ -92,33 +89,26 @@ public final class Writes {
   private long lastReadIndex;
 
   /** Oldest first. Those that are numbered come before those that are not yet. */
-  private final Slots<Taken>.Queue open;
+  private final Slots<TakenWrite>.Queue open;
 
-  private final ArrayDeque<Taken> unnumbered = new ArrayDeque<>(0);
+  private final ArrayDeque<TakenWrite> unnumbered = new ArrayDeque<>(0);
 
   /** Those that wait for the disk. They have no index, and are not among the open ones. */
-  private final Set<Taken> parked = new LinkedHashSet<>(0);
+  private final Set<TakenWrite> parked = new LinkedHashSet<>(0);
 
-  private int parkedSystemWrites;
+  int parkedSystemWrites;
 
   /**
    * A retry of one of these waits for its answer. Logging it too would add to the load on links or
    * disks that are already behind.
    */
-  private final Map<Id, Taken> takenWhileSlow = new HashMap<>(0);
+  private final Map<RetryId, TakenWrite> takenWhileSlow = new HashMap<>(0);
 
   /** Whether another has taken its place in this term, or will. */
   private boolean rests;
 
   /** What a partition's next entry depends on, besides its state. */
   record Numbering(long lastMillis, int idWindowMillis, boolean isOpened, boolean mayHoldIds) {}
-
-  /** What makes a request a retry of another. */
-  private record Id(long client, long sequence, long issuedMillis, @Nullable Place place) {
-    static Id of(Write write) {
-      return new Id(write.client(), write.sequence(), write.issuedMillis(), write.place());
-    }
-  }
 
   Writes(LedPartition led) {
     this.led = led;
@@ -145,8 +135,8 @@ public final class Writes {
     byte[] command = request.write().command();
     int weight = Admission.weightOf(command);
     long waitedNanos = open.isEmpty() ? 0 : now - open.oldest().openNanos;
-    Id id = waitedNanos >= SLOW_NANOS ? Id.of(request.write()) : null;
-    Taken original = id == null ? null : takenWhileSlow.get(id);
+    RetryId id = waitedNanos >= SLOW_NANOS ? RetryId.of(request.write()) : null;
+    TakenWrite original = id == null ? null : takenWhileSlow.get(id);
     boolean stuck =
         Math.min(waitedNanos, now - primary.commitWait.movedNanos())
                 > STUCK_PATIENCES * led.node.host.links.patienceNanos()
@@ -167,7 +157,7 @@ public final class Writes {
       caller.refuseForNow(request.tag());
       return;
     }
-    Taken taken = new Taken(caller, request, weight, now);
+    TakenWrite taken = new TakenWrite(this, caller, request, weight, now);
     taken.method = method;
     taken.expectedBytes = expectedBytes;
     taken.spare = results.onTaken(expectedBytes, now);
@@ -298,7 +288,7 @@ public final class Writes {
     led.state.run(Entry.opening(primary.term, ++lastNumberedIndex, wallMillis, rules), onCompleted);
   }
 
-  private void number(Taken taken) {
+  private void number(TakenWrite taken) {
     openIfItCan();
     // Only callers' writes are timed. Peers that have no later calls would seem far quicker.
     long now = led.node.parts.clock().turnNanos();
@@ -388,7 +378,7 @@ public final class Writes {
     led.state.run(draftOf(write), then);
   }
 
-  private Entry draftOf(@Nullable Write write) {
+  Entry draftOf(@Nullable Write write) {
     NodeClock clock = led.node.parts.clock();
     long nowMillis = clock.turnNanos() / 1_000_000;
     long elapsedMillis = nowMillis - lastNumberedMillis;
@@ -397,7 +387,41 @@ public final class Writes {
     return new Entry(primary.term, ++lastNumberedIndex, clock.wallMillis(), elapsedMillis, write);
   }
 
-  private void onRan(Entry entry) {
+  void park(TakenWrite taken) {
+    open.remove(taken);
+    led.countWrites(-1);
+    taken.index = 0;
+    parked.add(taken);
+  }
+
+  /** As {@link PartitionState.Movable#renumber}. */
+  @Nullable Entry renumber(TakenWrite taken, Write again) {
+    if (!canRun()) {
+      // It is about to be sent elsewhere.
+      return null;
+    }
+    parked.remove(taken);
+    if (!unnumbered.isEmpty() || !canDate()) {
+      forgetId(taken);
+      taken.accept(Status.OVERLOADED, new byte[0]);
+      return null;
+    }
+    Entry draft = draftOf(again);
+    taken.index = draft.index();
+    taken.openNanos = led.node.parts.clock().turnNanos();
+    open.add(taken);
+    led.countWrites(1);
+    led.watch();
+    primary.commitWait.noteCaller();
+    return draft;
+  }
+
+  /** As {@link PartitionState.Completed#warm}. */
+  int warm() {
+    return ran + works.length;
+  }
+
+  void onRan(Entry entry) {
     if (ran == Slots.NONE) {
       ran = led.node.ran.add(new ArrayList<>(2));
       led.logSoon();
@@ -409,7 +433,7 @@ public final class Writes {
   }
 
   /** Takes an entry that was not numbered for a caller, or has no write of its own. */
-  private void onCompleted(Entry entry) {
+  void onCompleted(Entry entry) {
     for (Entry each : entry.writes()) {
       if (SystemCommand.isIn(Objects.requireNonNull(each.write()))) {
         onSystemOutcome(each, entry.index());
@@ -421,7 +445,7 @@ public final class Writes {
     led.watch();
   }
 
-  private void onSystemOutcome(Entry own, long index) {
+  void onSystemOutcome(Entry own, long index) {
     if (Objects.requireNonNull(own.effect()).kind() == Effect.Kind.RAN) {
       lastSystemIndex = index;
       if (isReadBehindSystemWrite()) {
@@ -467,7 +491,7 @@ public final class Writes {
     if (open.isEmpty()) {
       return 0;
     }
-    Taken oldest = open.oldest();
+    TakenWrite oldest = open.oldest();
     return oldest.caller.deadlineNanos() + (oldest.result == null ? 0 : oldest.result.length);
   }
 
@@ -483,33 +507,20 @@ public final class Writes {
   /** Answers the writes, as far as the state has been given. */
   void onApplied(long index) {
     while (!open.isEmpty() && open.oldest().result != null && open.oldest().index <= index) {
-      Taken taken = removeOldest();
+      TakenWrite taken = removeOldest();
       taken.caller.onCommitted(primary.syncs, led.placeInLog(taken.index));
       taken.accept(taken.status, Objects.requireNonNull(taken.result));
       // A restored state may have been saved by another version.
       askedVersion = taken.isRestoreStep ? Versions.UNNAMED : askedVersion;
     }
     if (lastNumberedIndex < 0 && led.mayConvert(index)) {
-      convert();
+      ConversionParts.logDue(
+          led, ran == Slots.NONE ? 0 : led.node.ran.get(ran).size(), this::onRan);
     }
     upgradeIfDue();
     runWaiting();
     for (SystemWork work : works) {
       work.onApplied(index);
-    }
-  }
-
-  /** Logs the parts of a released heap state's conversion that are due. No write runs meanwhile. */
-  private void convert() {
-    long next = led.lastIndex() + (ran == Slots.NONE ? 0 : led.node.ran.get(ran).size()) + 1;
-    for (; next <= led.commitIndex() + UNCOMMITTED_PARTS; next++) {
-      long wallMillis = led.node.parts.clock().wallMillis();
-      Entry part = led.state.convert(new Entry(primary.term, next, wallMillis, 0, null));
-      if (part == null) {
-        return;
-      }
-      onRan(part);
-      led.watch();
     }
   }
 
@@ -522,23 +533,23 @@ public final class Writes {
     }
     led.state.endTerm();
     while (!open.isEmpty()) {
-      Taken taken = removeOldest();
+      TakenWrite taken = removeOldest();
       boolean logged = taken.index != 0 && taken.index <= lastLoggedIndex;
       taken.redirect(logged ? Status.UNCERTAIN : Status.NOT_PRIMARY);
     }
-    List<Taken> neverRun = List.copyOf(parked);
+    List<TakenWrite> neverRun = List.copyOf(parked);
     parked.clear();
     neverRun.forEach(taken -> taken.redirect(Status.NOT_PRIMARY));
   }
 
-  private Taken removeOldest() {
-    Taken first = open.removeOldest();
+  private TakenWrite removeOldest() {
+    TakenWrite first = open.removeOldest();
     led.countWrites(-1);
     forgetId(first);
     return first;
   }
 
-  private void forgetId(Taken ended) {
+  private void forgetId(TakenWrite ended) {
     if (ended.id != null) {
       takenWhileSlow.remove(ended.id);
     }
@@ -548,217 +559,7 @@ public final class Writes {
     return growth() == Growth.ANY;
   }
 
-  private Growth growth() {
+  Growth growth() {
     return primary.followers.growth(led.node.parts.state().space().room());
-  }
-
-  private class OwnEntries implements PartitionState.Completed, PartitionState.Movable {
-    @Override
-    public void accept(Entry entry) {
-      onCompleted(entry);
-    }
-
-    @Override
-    public Growth growth() {
-      return Writes.this.growth();
-    }
-
-    @Override
-    public PartitionState.Movable movable() {
-      return this;
-    }
-
-    @Override
-    public PartitionState.Completed onParked(long index) {
-      parkedSystemWrites++;
-      return new MovedOwnEntry(index);
-    }
-
-    @Override
-    public void acceptStandIn(Entry standIn) {
-      onCompleted(standIn);
-    }
-
-    @Override
-    public @Nullable Entry renumber(Write write) {
-      return canRun() ? draftOf(write) : null;
-    }
-  }
-
-  /** A system command that has waited for the disk. Its work knows it by its first index. */
-  private final class MovedOwnEntry extends OwnEntries {
-    private final long firstIndex;
-
-    MovedOwnEntry(long firstIndex) {
-      this.firstIndex = firstIndex;
-    }
-
-    @Override
-    public PartitionState.Completed onParked(long index) {
-      return this;
-    }
-
-    @Override
-    public void accept(Entry entry) {
-      parkedSystemWrites--;
-      Entry asFirst = new Entry(entry.term(), firstIndex, entry.wallMillis(), 0, entry.write());
-      onSystemOutcome(asFirst.withEffect(Objects.requireNonNull(entry.effect())), entry.index());
-      onRan(entry);
-      led.watch();
-    }
-  }
-
-  final class Taken
-      implements PartitionState.Answer, PartitionState.Completed, PartitionState.Movable {
-    private final Caller caller;
-    private final long tag;
-    private final int weight;
-    private final boolean isRestoreStep;
-    private int method;
-    private int expectedBytes;
-    private boolean spare;
-    private @Nullable Write write;
-    private @Nullable Id id;
-    private @Nullable List<Taken> retries;
-
-    /** Since when it has been among the open ones, without a break. */
-    private long openNanos;
-
-    /** 0 until it is numbered. */
-    private long index;
-
-    /** Null unless it has run. */
-    private byte @Nullable [] result;
-
-    private Status status = Status.OK;
-
-    Taken(Caller caller, WriteRequest request, int weight, long takenNanos) {
-      this.caller = caller;
-      this.tag = request.tag();
-      this.write = request.write();
-      isRestoreStep = SystemCommand.isIn(write);
-      this.weight = weight;
-      openNanos = takenNanos;
-    }
-
-    @Override
-    public void onTimed(long runningNanos, long diskNanos, long endedNanos) {
-      caller.onTimed(runningNanos, diskNanos, endedNanos);
-    }
-
-    @Override
-    public long deadlineNanos() {
-      return Admission.deadlineAtWorker(caller, led.node.parts.clock().turnNanos());
-    }
-
-    @Override
-    public int warm() {
-      return ran + works.length;
-    }
-
-    @Override
-    public Growth growth() {
-      return Writes.this.growth();
-    }
-
-    @Override
-    public PartitionState.Movable movable() {
-      return this;
-    }
-
-    @Override
-    public PartitionState.Completed onParked(long givenUp) {
-      open.remove(this);
-      led.countWrites(-1);
-      index = 0;
-      parked.add(this);
-      return this;
-    }
-
-    @Override
-    public void acceptStandIn(Entry standIn) {
-      onCompleted(standIn);
-    }
-
-    @Override
-    public @Nullable Entry renumber(Write again) {
-      if (!canRun()) {
-        // It is about to be sent elsewhere.
-        return null;
-      }
-      parked.remove(this);
-      if (!unnumbered.isEmpty() || !canDate()) {
-        forgetId(this);
-        accept(Status.OVERLOADED, new byte[0]);
-        return null;
-      }
-      Entry draft = draftOf(again);
-      index = draft.index();
-      openNanos = led.node.parts.clock().turnNanos();
-      open.add(this);
-      led.countWrites(1);
-      led.watch();
-      primary.commitWait.noteCaller();
-      return draft;
-    }
-
-    void addRetry(Taken retry) {
-      retry.write = null;
-      if (retries == null) {
-        retries = new ArrayList<>(1);
-      }
-      retries.add(retry);
-    }
-
-    /** Gives up the write, whose bytes its entry holds from now on. */
-    Write numbered(long newIndex) {
-      Write given = Objects.requireNonNull(write);
-      write = null;
-      index = newIndex;
-      return given;
-    }
-
-    @Override
-    public void accept(Entry completed) {
-      if (completed.write() != null) {
-        settle(completed, index);
-        onRan(completed);
-      } else {
-        awaitingCarrier.add(this);
-        onCompleted(completed);
-      }
-    }
-
-    private void settle(Entry own, long answerIndex) {
-      Effect effect = Objects.requireNonNull(own.effect());
-      status = effect.status();
-      result = effect.result();
-      index = answerIndex;
-    }
-
-    @Override
-    public void accept(Status outcome, byte[] body) {
-      led.allowance.giveBack(weight);
-      led.node.largeResults.onEnded(expectedBytes, spare);
-      if (outcome == Status.OK) {
-        led.node.largeResults.sizes.onResult(method, body.length);
-      }
-      led.node.counters.writes++;
-      led.node.countIfRefused(outcome);
-      led.node.counters.writesUnderThreeCopies += led.primary.memberCount < 3 ? 1 : 0;
-      caller.answer(tag, outcome, body);
-      if (retries != null) {
-        retries.forEach(retry -> retry.accept(outcome, body));
-      }
-    }
-
-    void redirect(Status reason) {
-      led.allowance.giveBack(weight);
-      led.node.largeResults.onEnded(expectedBytes, spare);
-      caller.redirect(tag, led.number, reason);
-      if (retries != null) {
-        retries.forEach(retry -> retry.redirect(reason));
-      }
-    }
   }
 }

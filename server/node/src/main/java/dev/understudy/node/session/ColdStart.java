@@ -24,7 +24,7 @@ final class ColdStart {
       Records.listOf(Records.codec(NodeAddress.class));
 
   /** Outlasts an election. */
-  private static final long LEADERLESS_NANOS = 3_000_000_000L;
+  static final long LEADERLESS_NANOS = 3_000_000_000L;
 
   private static final long ROUND_NANOS = 1_000_000_000L;
 

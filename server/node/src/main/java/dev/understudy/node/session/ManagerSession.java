@@ -40,8 +40,8 @@ public final class ManagerSession implements Managers {
   private final Listener node;
   private final ManagerGroup group;
   private final PendingRequests pendingRequests;
-  private final Verifications verifications;
-  private final Confirmations confirmations;
+  private final UnhurriedProposals verifications;
+  private final ConfigConfirmations confirmations;
   private final Surveyor surveyor;
   private final Deletions deletions;
   private final Reporter reporter;
@@ -75,9 +75,10 @@ public final class ManagerSession implements Managers {
             env, address -> new ManagerLink(env, switchboard, address, new Conversation()));
     reporter = new Reporter(env, log, state, group, node, feed::syncedVersion, this::ping);
     pendingRequests =
-        new PendingRequests(env, group, () -> reporter.reportChange(UNSETTLED_REPORT_NANOS));
+        new PendingRequests(
+            env, group, this::ping, () -> reporter.reportChange(UNSETTLED_REPORT_NANOS));
     verifications =
-        new Verifications(
+        new UnhurriedProposals(
             env,
             group,
             node::hasTakenConfigs,
@@ -98,7 +99,7 @@ public final class ManagerSession implements Managers {
             managers,
             this::askToBeInvited);
     plannedStop = new PlannedStop(env, group, reporter, feed);
-    confirmations = new Confirmations(env, group);
+    confirmations = new ConfigConfirmations(env, group);
     surveyor = new Surveyor(env, switchboard);
     deletions = new Deletions(env, group);
   }
@@ -173,6 +174,11 @@ public final class ManagerSession implements Managers {
   public void propose(Proposal proposal) {
     verifications.withdraw(proposal.partition());
     pendingRequests.propose(proposal, PendingRequests.Urgency.URGENT);
+  }
+
+  @Override
+  public void proposeLeavingOut(Proposal proposal) {
+    pendingRequests.proposeLeavingOut(proposal);
   }
 
   @Override
@@ -428,6 +434,7 @@ public final class ManagerSession implements Managers {
         if (group.onNotLeader(link)) {
           reporter.reportWithin(0);
         }
+        pendingRequests.sendBackedProposals();
       } else if (message instanceof ReportMessage.Confirmed confirmed) {
         confirmations.onConfirmed(confirmed, feed.syncedVersion());
       } else if (message instanceof ReportMessage.Expendable expendable) {

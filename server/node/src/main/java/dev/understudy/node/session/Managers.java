@@ -33,6 +33,9 @@ public interface Managers {
   /** Repeats a proposal until it is withdrawn or replaced by another for its partition. */
   void propose(Proposal proposal);
 
+  /** The same, once a majority of the managers is seen to be in reach. */
+  void proposeLeavingOut(Proposal proposal);
+
   /** The same, after a delay that follows the fleet's size, for one that no write waits for. */
   void proposeAtLeisure(Proposal proposal);
 

@@ -9,8 +9,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +30,7 @@ final class PendingRequests {
 
   private final Environment env;
   private final ManagerGroup group;
+  private final Supplier<ReportMessage.Ping> ping;
   private final Runnable onUnsettled;
   private final Predicate<Long> isBacked;
   private final Runnable repeat = this::repeat;
@@ -34,6 +39,9 @@ final class PendingRequests {
 
   /** The suspects of whose silence the leader is not told yet, each with the time of the news. */
   private final Map<Integer, Long> withheld = new TreeMap<>();
+
+  /** The streams whose proposals leave a member out, and which the leader is not told of yet. */
+  private final Set<Integer> leavingOut = new TreeSet<>();
 
   private @Nullable Timer timer;
   private long admissionsRepeatedNanos;
@@ -48,7 +56,12 @@ final class PendingRequests {
   private record Pending(Proposal proposal, Urgency urgency, long sinceNanos) {}
 
   /** The last argument is told when something has to be repeated. */
-  PendingRequests(Environment env, ManagerGroup group, Runnable onUnsettled) {
+  PendingRequests(
+      Environment env,
+      ManagerGroup group,
+      Supplier<ReportMessage.Ping> ping,
+      Runnable onUnsettled) {
+    this.ping = ping;
     this.env = env;
     this.group = group;
     this.onUnsettled = onUnsettled;
@@ -121,8 +134,11 @@ final class PendingRequests {
   }
 
   private void send(ManagerLink link, Proposal proposal) {
-    if (proposal.kind() != Proposal.Kind.DROP
-        || proposal.subjects().stream().noneMatch(each -> isWithheld(each.node(), link))) {
+    boolean isUnbacked =
+        proposal.kind() == Proposal.Kind.DROP
+            ? proposal.subjects().stream().anyMatch(each -> isWithheld(each.node(), link))
+            : group.isLeader(link) && leavingOut.contains(proposal.partition());
+    if (!isUnbacked) {
       link.send(new ReportMessage.Propose(proposal));
     }
   }
@@ -134,13 +150,44 @@ final class PendingRequests {
   void propose(Proposal proposal, Urgency urgency) {
     Pending before = proposals.get(proposal.partition());
     if (before == null || !before.proposal().equals(proposal)) {
+      leavingOut.remove(proposal.partition());
       proposals.put(proposal.partition(), new Pending(proposal, urgency, env.nanos()));
       group.leaderOrAll().forEach(link -> send(link, proposal));
       repeatSoon();
     }
   }
 
+  /** It is held back for the same reason as a complaint of silence: see {@link #releaseBacked}. */
+  void proposeLeavingOut(Proposal proposal) {
+    if (leavingOut.isEmpty()) {
+      askFollowers();
+    }
+    leavingOut.add(proposal.partition());
+    proposals.put(proposal.partition(), new Pending(proposal, Urgency.URGENT, env.nanos()));
+    sendBackedProposals();
+    repeatSoon();
+  }
+
+  private void askFollowers() {
+    for (ManagerLink link : group.allUrgently()) {
+      if (!group.isLeader(link)) {
+        link.ask(ping.get());
+      }
+    }
+  }
+
+  void sendBackedProposals() {
+    for (int stream : List.copyOf(leavingOut)) {
+      Pending pending = Objects.requireNonNull(proposals.get(stream));
+      if (isBacked.test(pending.sinceNanos())) {
+        leavingOut.remove(stream);
+        group.leaderOrAll().forEach(link -> send(link, pending.proposal()));
+      }
+    }
+  }
+
   void withdraw(int partition) {
+    leavingOut.remove(partition);
     proposals.remove(partition);
   }
 
@@ -174,6 +221,10 @@ final class PendingRequests {
     }
     group.reach().checkWhileWaiting();
     releaseBacked();
+    sendBackedProposals();
+    if (!leavingOut.isEmpty()) {
+      askFollowers();
+    }
     // One proposal is enough to find a new leader, which then gets the rest. Repeating them all
     // would bury a leader that is merely busy.
     // Admissions can wait, and after a restart every node of the fleet has some.

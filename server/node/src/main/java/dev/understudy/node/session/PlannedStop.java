@@ -9,7 +9,6 @@ import java.util.List;
 /** Has a node that is to stop wait until its roles are handed over, or cannot be. */
 final class PlannedStop {
   private static final long LEAVE_PATIENCE_NANOS = 10_000_000_000L;
-  private static final long LEADERLESS_NANOS = 3_000_000_000L;
 
   private final Environment env;
   private final ManagerGroup group;
@@ -58,7 +57,8 @@ final class PlannedStop {
     long ledNanos = group.hasLeader() ? now : lastLedNanos;
     if (!feed.isRegistered() || leavers.isEmpty()) {
       releaseLeavers();
-    } else if (now - askedNanos >= LEAVE_PATIENCE_NANOS || now - ledNanos >= LEADERLESS_NANOS) {
+    } else if (now - askedNanos >= LEAVE_PATIENCE_NANOS
+        || now - ledNanos >= ColdStart.LEADERLESS_NANOS) {
       env.log(Environment.Level.WARN, "stopping although some roles were not handed over");
       releaseLeavers();
     } else {

@@ -64,7 +64,7 @@ final class Mirror {
         });
   }
 
-  /** See {@link Chores#add}. */
+  /** See {@link MirrorCommandQueue#add}. */
   void inTurn(BooleanSupplier chore) {
     all.chores.add(this, chore);
   }
@@ -119,7 +119,7 @@ final class Mirror {
   void unpack() {
     stopTask.run();
     setTrouble(Mirrors.Trouble.COPYING);
-    stopTask = new Unpacking(this)::stop;
+    stopTask = new StagedCopyUnpacker(this)::stop;
   }
 
   /** Whether that is the address of a cluster other than this one. */

@@ -2,6 +2,7 @@ package dev.understudy.node.standby;
 
 import dev.understudy.env.Disk;
 import dev.understudy.env.Environment;
+import dev.understudy.env.Throttle;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.replica.Replicas;
 import dev.understudy.protocol.Config;
@@ -23,18 +24,17 @@ import org.jspecify.annotations.Nullable;
 public final class Mirrors {
   private static final long REVIEW_NANOS = 100_000_000;
   private static final long REVIEW_NANOS_PER_PARTITION = 25_000;
-  private static final long ALARM_GAP_NANOS = 60_000_000_000L;
   private static final long MOST_HELD_BYTES = 32 << 20;
 
   final NodeParts parts;
   final Replicas replicas;
   final Schema service;
   final int partitions;
-  final Chores chores;
+  final MirrorCommandQueue chores;
   private final Map<Integer, Led> led = new TreeMap<>();
   private final Map<String, Source> sources = new TreeMap<>();
   private long reviewNanos;
-  private long quietUntilNanos;
+  private final Throttle alarms = Throttle.ofAlarms();
   private long heldBytes;
   private long roleVersion;
 
@@ -67,9 +67,9 @@ public final class Mirrors {
     this.replicas = replicas;
     this.service = service;
     this.partitions = partitions;
-    chores = new Chores(parts.env());
+    chores = new MirrorCommandQueue(parts.env());
     reviewNanos = parts.env().nanos();
-    quietUntilNanos = reviewNanos;
+
     Disk disk = parts.env().disk();
     disk.filesAtStart().keySet().stream()
         .filter(name -> name.startsWith(Downloads.FILE_PREFIX))
@@ -240,8 +240,7 @@ public final class Mirrors {
   }
 
   void alarm(String text) {
-    if (parts.env().nanos() >= quietUntilNanos) {
-      quietUntilNanos = parts.env().nanos() + ALARM_GAP_NANOS;
+    if (alarms.lets(parts.env().nanos())) {
       parts.env().log(Environment.Level.ALARM, text);
     }
   }

@@ -217,9 +217,6 @@ public final class Player implements Tape, AutoCloseable {
   public void act(Runnable action) {}
 
   @Override
-  public void actOffTheRecord(Runnable action) {}
-
-  @Override
   public boolean isReplaying() {
     return true;
   }

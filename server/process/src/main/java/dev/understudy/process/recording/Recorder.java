@@ -131,14 +131,6 @@ public final class Recorder implements Tape {
   }
 
   @Override
-  public void actOffTheRecord(Runnable action) {
-    Strip strip = current.get();
-    current.remove();
-    action.run();
-    current.set(ended ? null : strip);
-  }
-
-  @Override
   public boolean isReplaying() {
     return false;
   }

@@ -1,7 +1,7 @@
 package dev.understudy.process.recording;
 
 import dev.understudy.env.Completion;
-import dev.understudy.process.support.Blocks;
+import dev.understudy.protocol.wire.Checksums;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import java.io.IOException;
@@ -31,9 +31,6 @@ public interface Tape {
 
   /** Does something to the world, or in a replay nothing. */
   void act(Runnable action);
-
-  /** As {@link #act}, for a part of the world that uses the environment for ends of its own. */
-  void actOffTheRecord(Runnable action);
 
   /** Whether there is no world, so that what it would call back with must be read instead. */
   boolean isReplaying();
@@ -73,10 +70,6 @@ public interface Tape {
   }
 
   static long digest(long context, byte[] bytes, int length) {
-    return (int) (31 * context + Blocks.checksum(bytes, length));
-  }
-
-  static long digest(long context, byte[] bytes) {
-    return digest(context, bytes, bytes.length);
+    return (int) (31 * context + Checksums.of(bytes, 0, length));
   }
 }

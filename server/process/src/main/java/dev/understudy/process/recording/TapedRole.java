@@ -2,6 +2,7 @@ package dev.understudy.process.recording;
 
 import dev.understudy.process.FixedSettings;
 import dev.understudy.process.ProcessRole;
+import dev.understudy.process.diagnosis.Diagnosis;
 import dev.understudy.process.web.Metrics;
 import dev.understudy.protocol.Observer;
 import java.util.ArrayList;
@@ -72,5 +73,10 @@ public final class TapedRole implements ProcessRole {
   @Override
   public void measure(Metrics metrics) {
     role().measure(metrics);
+  }
+
+  @Override
+  public void explainCalls(Diagnosis diagnosis) {
+    role().explainCalls(diagnosis);
   }
 }

@@ -1,12 +1,12 @@
 package dev.understudy.process.support;
 
+import dev.understudy.protocol.wire.Checksums;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Blocks of any size in a file, each after its length, that length's complement and a checksum. */
@@ -20,7 +20,7 @@ public final class Blocks {
         new Encoder(HEADER_BYTES)
             .putInt(length)
             .putInt(~length)
-            .putInt(checksum(block, length))
+            .putInt(Checksums.of(block, 0, length))
             .toBytes());
     out.write(block, 0, length);
   }
@@ -36,16 +36,10 @@ public final class Blocks {
       byte[] block = in.readNBytes(length);
       if (block.length < length) {
         return null;
-      } else if (header.getInt() == checksum(block, length)) {
+      } else if (header.getInt() == Checksums.of(block, 0, length)) {
         return block;
       }
     }
     throw new IllegalArgumentException(file + " is damaged: a block fails its checksum");
-  }
-
-  public static int checksum(byte[] bytes, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes, 0, length);
-    return (int) checksum.getValue();
   }
 }

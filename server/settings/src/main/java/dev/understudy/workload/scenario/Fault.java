@@ -49,10 +49,14 @@ public record Fault(
   }
 
   public Fault withTimes(long at, long lasting) {
+    return placed(at, target, lasting);
+  }
+
+  private Fault placed(long at, List<Target> on, long lasting) {
     return new Fault(
         at,
         kind,
-        target,
+        on,
         lasting,
         from,
         oneWay,
@@ -67,21 +71,7 @@ public record Fault(
   }
 
   public Fault withTarget(List<Target> others) {
-    return new Fault(
-        atNanos,
-        kind,
-        others,
-        forNanos,
-        from,
-        oneWay,
-        toNanos,
-        loss,
-        delayNanos,
-        syncNanos,
-        ppm,
-        byNanos,
-        reboot,
-        pauses);
+    return placed(atNanos, others, forNanos);
   }
 
   public Fault withCut(List<Target> otherSide, boolean onlyOneWay) {

@@ -1,5 +1,7 @@
 package dev.understudy.workload.scenario;
 
+import static dev.understudy.env.Nanos.MILLISECOND;
+import static dev.understudy.env.Nanos.SECOND;
 import static dev.understudy.workload.scenario.Form.FLAG;
 import static dev.understudy.workload.scenario.Form.LONGEST_NANOS;
 import static dev.understudy.workload.scenario.Form.SIZE;
@@ -25,8 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Every key of a scenario file, with its limits and default. */
 final class ScenarioKeys {
-  private static final long MILLISECOND = 1_000_000;
-  private static final long SECOND = 1000 * MILLISECOND;
 
   static final ScenarioKey<Long> NODES = new ScenarioKey<>("nodes", whole(1, 100_000), 6L);
   static final ScenarioKey<Long> RACKS = new ScenarioKey<>("racks", whole(1, 100_000), 3L);

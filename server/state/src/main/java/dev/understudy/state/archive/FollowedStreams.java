@@ -19,7 +19,7 @@ final class FollowedStreams {
 
   private final LogTail tail;
   private final Map<Integer, List<Cursor>> enrolled = new HashMap<>();
-  private final Map<Integer, Set<StreamPursuit>> byStream = new HashMap<>();
+  private final Map<Integer, Set<StreamLogReader>> byStream = new HashMap<>();
 
   /** In all its pursuits of streams. */
   int cursors;
@@ -28,7 +28,7 @@ final class FollowedStreams {
     this.tail = tail;
   }
 
-  void enrol(int stream, Cursor cursor, Pursuit informant) {
+  void enrol(int stream, Cursor cursor, ArchiveLogReader informant) {
     cursor.pursuit = null;
     if (!enrolled.containsKey(stream)) {
       tail.env.schedule(ENROLMENT_NANOS, () -> seek(stream, informant));
@@ -36,16 +36,16 @@ final class FollowedStreams {
     enrolled.computeIfAbsent(stream, absent -> new ArrayList<>()).add(cursor);
   }
 
-  private void seek(int stream, Pursuit informant) {
-    StreamPursuit.seek(informant, enrolled.getOrDefault(stream, List.of()));
+  private void seek(int stream, ArchiveLogReader informant) {
+    StreamLogReader.seek(informant, enrolled.getOrDefault(stream, List.of()));
     enrolled.remove(stream);
   }
 
-  void add(int stream, StreamPursuit pursuit) {
+  void add(int stream, StreamLogReader pursuit) {
     byStream.computeIfAbsent(stream, absent -> new LinkedHashSet<>()).add(pursuit);
   }
 
-  void remove(int stream, StreamPursuit pursuit) {
+  void remove(int stream, StreamLogReader pursuit) {
     byStream.computeIfPresent(
         stream, (number, all) -> all.remove(pursuit) && all.isEmpty() ? null : all);
   }
@@ -56,14 +56,14 @@ final class FollowedStreams {
   }
 
   /** Another in that stream that keeps up, if there is one. */
-  @Nullable StreamPursuit companionOf(StreamPursuit pursuit, int stream) {
+  @Nullable StreamLogReader companionOf(StreamLogReader pursuit, int stream) {
     return in(stream).stream()
         .filter(each -> !each.equals(pursuit) && each.keepsUp())
         .findFirst()
         .orElse(null);
   }
 
-  private Set<StreamPursuit> in(int stream) {
+  private Set<StreamLogReader> in(int stream) {
     return byStream.getOrDefault(stream, Set.of());
   }
 

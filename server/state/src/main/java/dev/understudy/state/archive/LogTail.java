@@ -35,7 +35,7 @@ public final class LogTail {
   final long streamReader;
 
   final FollowedStreams streams = new FollowedStreams(this);
-  private final Set<Pursuit> pursuits = new LinkedHashSet<>();
+  private final Set<ArchiveLogReader> pursuits = new LinkedHashSet<>();
   private boolean isWatching;
   private long waveNanos;
   private int inWave;
@@ -133,18 +133,18 @@ public final class LogTail {
 
   private void beginNow(Cursor cursor) {
     if (!cursor.isStopped) {
-      new PartitionPursuit(this, cursor).start();
+      new PartitionLogReader(this, cursor).start();
     }
   }
 
-  void onStarted(Pursuit pursuit) {
+  void onStarted(ArchiveLogReader pursuit) {
     pursuits.add(pursuit);
     if (!isWatching) {
       watchRoutes();
     }
   }
 
-  void onStopped(Pursuit pursuit) {
+  void onStopped(ArchiveLogReader pursuit) {
     pursuits.remove(pursuit);
   }
 
@@ -157,7 +157,7 @@ public final class LogTail {
   }
 
   private void watchRoutes() {
-    List.copyOf(pursuits).forEach(Pursuit::watchRoute);
+    List.copyOf(pursuits).forEach(ArchiveLogReader::watchRoute);
     isWatching = !pursuits.isEmpty();
     if (isWatching) {
       env.schedule(ROUTE_PAUSE_NANOS / 4, this::watchRoutes);
@@ -173,7 +173,7 @@ public final class LogTail {
     boolean isStopped;
 
     /** Null while it waits for one. */
-    @Nullable Pursuit pursuit;
+    @Nullable ArchiveLogReader pursuit;
 
     private Cursor(int partition, Position at, long reader, Listener listener) {
       this.partition = partition;
@@ -192,7 +192,7 @@ public final class LogTail {
 
     /** Whether it shares its questions with others, and would need a search to begin anew. */
     public boolean isInStream() {
-      return pursuit instanceof StreamPursuit;
+      return pursuit instanceof StreamLogReader;
     }
 
     void give(Entries run, byte[] schema) {

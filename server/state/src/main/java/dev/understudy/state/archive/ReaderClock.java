@@ -1,6 +1,7 @@
 package dev.understudy.state.archive;
 
 import dev.understudy.env.Environment;
+import dev.understudy.protocol.Standby;
 import org.jspecify.annotations.Nullable;
 
 /** The time of a reader of logs. */
@@ -23,7 +24,6 @@ public interface ReaderClock {
    * a jump of that time, and so stays a witness of it.
    */
   final class OfMachine implements ReaderClock {
-    private static final long TOLERATED_MILLIS = 1000;
 
     private final Environment env;
     private volatile long errorMillis;
@@ -47,7 +47,7 @@ public interface ReaderClock {
       long aheadMillis = env.wallMillis() - clusterMillis;
       boolean hasJumped =
           acceptedOffsetMillis != null && !isSmall(offsetMillis - acceptedOffsetMillis);
-      if ((now - askedNanos) / 1_000_000 > TOLERATED_MILLIS / 2
+      if ((now - askedNanos) / 1_000_000 > Standby.MOST_SKEW_MILLIS / 2
           || (hasJumped && !isSmall(aheadMillis))) {
         return 0;
       }
@@ -58,7 +58,7 @@ public interface ReaderClock {
     }
 
     private static boolean isSmall(long millis) {
-      return Math.abs(millis) <= TOLERATED_MILLIS;
+      return Math.abs(millis) <= Standby.MOST_SKEW_MILLIS;
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.understudy.state.calls;
 
 import dev.understudy.env.Environment;
 import dev.understudy.env.Slots;
+import dev.understudy.env.Throttle;
 import dev.understudy.protocol.Entry;
 import dev.understudy.service.ClassReloads;
 import dev.understudy.state.engine.Host;
@@ -36,7 +37,6 @@ public final class CallHost {
   private static final int STAGED_SHARE = 4;
 
   private static final long GROWTH_GAP_NANOS = 50_000_000L;
-  private static final long ALARM_GAP_NANOS = 60_000_000_000L;
 
   public final Host host;
   public final WorkQueue queue;
@@ -91,8 +91,8 @@ public final class CallHost {
   final Turns largeSaves = new Turns(2);
 
   private Instance.Seat seat = new Instance.Seat();
-  private long alarmedNanos;
-  private long warnedNanos;
+  private final Throttle alarms = Throttle.ofAlarms();
+  private final Throttle warnings = Throttle.ofWarnings();
   private long reviewGrowthAtNanos;
   private int unwarned;
   private int knownGeneration;
@@ -129,8 +129,7 @@ public final class CallHost {
 
   private void onHeapFilling(int percent) {
     renewInstances();
-    if (alarmedNanos == 0 || host.env().nanos() - alarmedNanos > ALARM_GAP_NANOS) {
-      alarmedNanos = host.env().nanos();
+    if (alarms.lets(host.env().nanos())) {
       String remedy =
           running.isEmpty() ? "" : " Its instances are replaced, which frees their own fields.";
       host.env()
@@ -193,13 +192,13 @@ public final class CallHost {
   public void warn(String message) {
     Environment env = host.env();
     env.reached("a call is dropped");
-    if (warnedNanos != 0 && env.nanos() - warnedNanos < 1_000_000_000) {
+    if (!warnings.lets(env.nanos())) {
       unwarned++;
       return;
     }
     String earlier = unwarned == 0 ? "" : " (" + unwarned + " more were dropped before it)";
     env.log(Environment.Level.WARN, message + earlier);
-    warnedNanos = env.nanos();
+
     unwarned = 0;
   }
 }

@@ -85,6 +85,8 @@ abstract class CallJob extends StoreJob {
 
   abstract void onParked();
 
+  void onNoRoomToFetch() {}
+
   /** After a failure it reads for itself, and so finds out whether its own rows are bad. */
   final void onFetched(Miss own) {
     misses = own.hasFailed() ? MOST_MISSES : misses;
@@ -98,6 +100,7 @@ abstract class CallJob extends StoreJob {
   final boolean tryResume(ParkedCalls.Queue from, @Nullable Miss ofItsLine) {
     fetched = fetched == null ? ofItsLine : fetched;
     resumedFrom = from;
+    endWaitForDisk();
     return tryQueueAgain();
   }
 
@@ -216,6 +219,7 @@ abstract class CallJob extends StoreJob {
 
   private void onMiss(Miss missed) {
     if (isRefusedForParking()) {
+      onNoRoomToFetch();
       onOutcome(Runner.NO_ROOM);
       return;
     }

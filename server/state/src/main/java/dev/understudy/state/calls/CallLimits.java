@@ -46,6 +46,11 @@ public record CallLimits(long timeNanos, long readBytes, long memoryBytes, long 
     return Math.max(LEAST_CHANGE_BYTES, readBytes * 2 / 5);
   }
 
+  String describeTooManyChanges() {
+    return "changed over %d MiB of rows, which is all that this node's heap allows. With 320 MB for each worker, a write may change 16 MiB"
+        .formatted(changeBytes() >> 20);
+  }
+
   /**
    * What a worker's uncommitted writes may take. A node also holds those of the primaries that it
    * backs up, and each several times over on its way to the disk.

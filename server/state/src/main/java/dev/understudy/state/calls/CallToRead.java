@@ -69,6 +69,11 @@ final class CallToRead extends CallJob {
     answer.onParked();
   }
 
+  @Override
+  void onNoRoomToFetch() {
+    answer.onNoRoomToFetch();
+  }
+
   /** What let it through still holds, since a later state has all that an earlier one had. */
   @Override
   boolean tryQueueAgain() {

@@ -3,6 +3,7 @@ package dev.understudy.state.calls;
 import dev.understudy.api.Rows;
 import dev.understudy.api.ServiceException;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.IdRules;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.Misuse;
 import dev.understudy.service.NamedService;
@@ -301,13 +302,18 @@ final class Instance {
       owned.erase(Long.MAX_VALUE);
       Request request = Objects.requireNonNull(call().request());
       long wallMillis = request.entry().wallMillis();
-      long madeMillis = request.handler() == null ? request.write().issuedMillis() : wallMillis;
+      long issuedMillis = request.write().issuedMillis();
+      // Other ids are held against it, so this node's clock counts only in place of a wild one.
+      long madeMillis =
+          request.handler() == null && issuedMillis <= wallMillis + IdRules.FUTURE_MILLIS
+              ? issuedMillis
+              : wallMillis;
       // Until another service is enabled, a successor may host only this one and look under the
       // key.
       boolean isAlone =
           schema().addedServices().stream().noneMatch(shared.host.events()::isEnabled);
       byte[] noted = isAlone ? key() : erasedNameIn(name);
-      Erasure.note(store, noted, request.write(), Math.min(madeMillis, wallMillis));
+      Erasure.note(store, noted, request.write(), madeMillis, wallMillis);
       erasedMillis = UNREAD;
     }
   }

@@ -4,7 +4,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.service.ClassReloads;
 import dev.understudy.service.Versions;
 import dev.understudy.service.rows.SystemGroups;
-import dev.understudy.state.Holdbacks;
+import dev.understudy.state.HeldBackPartitions;
 import dev.understudy.state.rows.GroupTable;
 import dev.understudy.state.rows.GuardedStore;
 import dev.understudy.state.saved.HeapMachine;
@@ -19,7 +19,7 @@ import dev.understudy.state.work.WorkQueue;
  */
 final class LoadTrial implements WorkQueue.Task {
   private final CallHost shared;
-  private final Holdbacks holdbacks;
+  private final HeldBackPartitions holdbacks;
   private final int partition;
   private final long version;
   private final int patience;

@@ -50,7 +50,7 @@ final class Outgoing {
     if (messages.isEmpty()) {
       return;
     }
-    BlockedKeys blockedKeys = shared.host.events().jams();
+    BlockedKeys blockedKeys = shared.host.events().blockedKeys();
     if (blockedKeys.holdsAny() && mayBeHeld(sender)) {
       requireNoneHeld(blockedKeys, shared.host.events().partitions());
     }

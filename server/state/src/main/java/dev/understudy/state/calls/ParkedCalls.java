@@ -104,7 +104,11 @@ final class ParkedCalls {
     if (miss != null) {
       queue.resumedTogether = 1;
       queue.awaited += 2;
-      miss.fetch(() -> shared.fetched.add(() -> onFetched(job, miss, queue)));
+      miss.fetch(
+          () -> {
+            job.endWaitForDisk();
+            shared.fetched.add(() -> onFetched(job, miss, queue));
+          });
       // No more of the line's calls are sent from now on, so this task follows the last of them.
       Runner by = job.by;
       shared.queue.add(calls.track, () -> by.reopen(queue.line), unused -> queue.onAwaited());

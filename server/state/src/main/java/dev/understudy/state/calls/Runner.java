@@ -447,20 +447,18 @@ final class Runner {
     }
   }
 
-  /** Any thread may call it. */
   String nameOf(Request request) {
-    String name = "The call " + methodOf(request) + " in partition " + partition;
-    return request.isWrite() && request.handler() == null
-        ? name + ", request " + request.write() + ","
-        : name;
+    return "The call " + contextOf(request) + (hasId(request) ? "," : "");
   }
 
   /** As the log of slow calls names it. */
   String contextOf(Request request) {
     String context = methodOf(request) + " in partition " + partition;
-    return request.isWrite() && request.handler() == null
-        ? context + ", request " + request.write().requestId()
-        : context;
+    return hasId(request) ? context + ", request " + request.write().requestId() : context;
+  }
+
+  private static boolean hasId(Request request) {
+    return request.isWrite() && request.handler() == null;
   }
 
   String warningOf(Request request, Throwable failure) {

@@ -76,8 +76,7 @@ public final class StagedRuns {
   public boolean tryJoin(int page, Section section) {
     Entries run = section.run();
     int at = page * FACTS;
-    if (page >= owners.size()
-        || facts[at + PARTITION] != section.partition()
+    if (!isFilledBy(page, section.partition())
         || facts[at + NEXT_INDEX] != run.firstIndex()
         || section.termBefore() != run.term()
         || !takes(page, run)) {
@@ -87,6 +86,10 @@ public final class StagedRuns {
     add(page, run);
     observer.onApplied(section.partition(), run);
     return true;
+  }
+
+  public boolean isFilledBy(int page, int partition) {
+    return page < owners.size() && facts[page * FACTS + PARTITION] == partition;
   }
 
   /** Returns whether the run is kept. If not, it is to be queued. */

@@ -115,12 +115,8 @@ final class StoreCall extends RowCall {
     long bytes = Math.max(changedBytes, instance.outgoing.bytes());
     long uncharged = bytes - chargedChangeBytes;
     if (uncharged > CallHost.SMALL_WRITE_BYTES) {
-      long limit = runner.shared.limits.changeBytes();
-      if (bytes > limit) {
-        throw new Breach(
-            "changed over "
-                + (limit >> 20)
-                + " MiB of rows, which is all that this node's heap allows");
+      if (bytes > runner.shared.limits.changeBytes()) {
+        throw new Breach(runner.shared.limits.describeTooManyChanges());
       }
       long ofAllCalls = runner.shared.changingBytes.addAndGet(uncharged);
       chargedChangeBytes = bytes;

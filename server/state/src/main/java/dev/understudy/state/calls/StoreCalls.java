@@ -153,6 +153,11 @@ public final class StoreCalls {
     Collections.addAll(found, this, track, held);
   }
 
+  /** Reads those parts. The caller must keep the sum. */
+  public long warm() {
+    return appliedIndex + track.warm() + held.size();
+  }
+
   private void listWorkerParts(List<Object> found) {
     found.add(this);
     backing.listParts(found);

@@ -29,7 +29,7 @@ public abstract class StoreJob implements WorkQueue.Task {
   private @Nullable String damage;
   private DiskStore.@Nullable Failure failedRead;
 
-  /** When its latest run began or, if that is over, when it ended. */
+  /** When its latest run began or, if that is over, when it ended. It is 0 while it queues. */
   private long stampNanos;
 
   private long runningNanos;
@@ -106,6 +106,12 @@ public abstract class StoreJob implements WorkQueue.Task {
   /** It waits before its first run, behind another call. */
   final void beginWaitForDisk() {
     stampNanos = calls.shared.host.env().nanos();
+  }
+
+  /** From here on it only queues. */
+  final void endWaitForDisk() {
+    diskNanos += stampNanos == 0 ? 0 : calls.shared.host.env().nanos() - stampNanos;
+    stampNanos = 0;
   }
 
   final void tellTimes(PartitionState.Waiter waiter) {

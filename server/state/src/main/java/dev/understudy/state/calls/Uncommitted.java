@@ -27,6 +27,9 @@ final class Uncommitted {
   /** What a get may spend on searching, in bytes of changes. Beyond it the layer is cheaper. */
   private static final int SEARCHED_BYTES = 1024;
 
+  /** The same for a scan, in writes. */
+  private static final int SEARCHED_WRITES = 256;
+
   private final Groups applied;
   private final Pending pending;
   private final long tableSeed;
@@ -104,10 +107,25 @@ final class Uncommitted {
 
   /** A group's rows for reading, given those that are applied. */
   Rows latest(byte[] name, long bits, Rows below) {
-    if (mayHold(unlayeredGroups, bits)) {
+    if (hasUnlayeredChanges(bits)) {
       catchUp();
     }
     return throughLayer(name, bits, below);
+  }
+
+  /** A few dozen writes together set nearly all bits, so each is asked by itself. */
+  private boolean hasUnlayeredChanges(long bits) {
+    if (!mayHold(unlayeredGroups, bits)) {
+      return false;
+    } else if (mayHold(runningGroups, bits) || pending.size() - layered > SEARCHED_WRITES) {
+      return true;
+    }
+    for (int place = layered; place < pending.size(); place++) {
+      if (mayHold(pending.groups(place), bits)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private Rows throughLayer(byte[] name, long bits, Rows below) {

@@ -6,7 +6,7 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Holdback;
 import dev.understudy.service.Versions;
 import dev.understudy.service.rows.SystemGroups;
-import dev.understudy.state.Holdbacks;
+import dev.understudy.state.HeldBackPartitions;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.Upgrade;
 import dev.understudy.state.saved.HeapRows;
@@ -33,7 +33,7 @@ final class UpgradeJob extends HeapJob {
   private final Entry draft;
   private final SharedSaves saves;
   private final boolean hasTurn;
-  private final Holdbacks holdbacks;
+  private final HeldBackPartitions holdbacks;
   private boolean brokeALimit;
   private volatile boolean canRun;
   private volatile boolean isPostponed;

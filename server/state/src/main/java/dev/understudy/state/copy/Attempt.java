@@ -241,6 +241,9 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
     ticker = env.schedule(TICK_NANOS, this::tick);
     transfer.onSecond();
     channel.send(new CopyMessage.Credit(0));
+    if (transfer.urgent && channel.lostSegments() > 0) {
+      window.onCreditLost();
+    }
     boolean sendersMove = offer == null || window.hasCredit();
     if (!sendersMove) {
       return;

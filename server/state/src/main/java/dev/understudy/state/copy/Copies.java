@@ -21,7 +21,7 @@ import java.util.function.Supplier;
 /** The full copies that one node sends and receives. */
 public final class Copies {
   /** What has arrived of a copy that nobody asks for any more is kept for this long. */
-  private static final long ORPHAN_NANOS = 300_000_000_000L;
+  public static final long ORPHAN_NANOS = 300_000_000_000L;
 
   /** To start so short a copy anew costs less than to write each of them twice. */
   private static final int BRIEF_SECONDS = 60;

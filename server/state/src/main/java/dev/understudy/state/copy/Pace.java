@@ -100,10 +100,6 @@ final class Pace {
     hurriedUntilNanos = env.nanos() + HURRY_NANOS;
   }
 
-  double bytesPerSecond() {
-    return rate;
-  }
-
   /** The best rate of the last seconds. */
   double receivedPerSecond() {
     review(env.nanos());

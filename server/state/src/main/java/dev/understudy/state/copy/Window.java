@@ -30,6 +30,7 @@ final class Window {
   /** What is known of the way from one source. A copy that starts amid others cannot learn it. */
   static final class Path {
     private long quickestNanos = Long.MAX_VALUE;
+    private boolean losesCredits;
 
     private boolean isLong() {
       return quickestNanos != Long.MAX_VALUE && quickestNanos >= LONG_TRIP_NANOS;
@@ -38,6 +39,10 @@ final class Window {
 
   Window(Path path) {
     this.path = path;
+  }
+
+  void onCreditLost() {
+    path.losesCredits = true;
   }
 
   boolean hasCredit() {
@@ -51,10 +56,11 @@ final class Window {
 
   /**
    * Lost packets make pieces late as a queue does, and shrink the window until a long path stands
-   * idle for a round trip after each piece. A copy for which writes wait cannot afford that.
+   * idle for a round trip after each piece, and any path for TCP's time-out after a lost credit. A
+   * copy for which writes wait cannot afford that.
    */
   boolean leavesThePathIdle() {
-    return path.isLong() && creditBytes + PIECE_BYTES <= URGENT_FLOOR_BYTES;
+    return (path.isLong() || path.losesCredits) && creditBytes + PIECE_BYTES <= URGENT_FLOOR_BYTES;
   }
 
   void grantPiece(long now) {

@@ -95,6 +95,6 @@ public interface Engine {
   /** As {@link NodeState#stalledNanos}. */
   long stalledNanos();
 
-  /** As {@link NodeState#ailment}. */
-  @Nullable ProcessDamage ailment();
+  /** As {@link NodeState#processDamage}. */
+  @Nullable ProcessDamage processDamage();
 }

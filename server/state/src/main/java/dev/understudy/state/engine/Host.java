@@ -7,7 +7,7 @@ import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.Service;
 import dev.understudy.service.Versions;
 import dev.understudy.service.schema.CodeHistory;
-import dev.understudy.state.Holdbacks;
+import dev.understudy.state.HeldBackPartitions;
 import dev.understudy.state.StateSettings;
 import dev.understudy.state.ids.IdAccount;
 import dev.understudy.state.ids.Mode;
@@ -79,12 +79,12 @@ public record Host(
     }
 
     /** It is asked on any thread. */
-    default BlockedKeys jams() {
+    default BlockedKeys blockedKeys() {
       return new BlockedKeys(0, () -> false);
     }
 
-    default Holdbacks holdbacks() {
-      return new Holdbacks();
+    default HeldBackPartitions holdbacks() {
+      return new HeldBackPartitions();
     }
 
     /** That time of a write, or the earlier one while the clocks are split. Any thread may ask. */

@@ -2,6 +2,7 @@ package dev.understudy.state.ids;
 
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.EntryId;
+import dev.understudy.protocol.IdRules;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Decoder;
@@ -28,9 +29,6 @@ public final class RequestIds {
 
   /** However crowded the table is, it holds an id for this long. */
   public static final int SHORTEST_WINDOW_MILLIS = 2000;
-
-  /** An id issued further ahead of the logged wall time comes from a wrong clock. */
-  private static final int FUTURE_MILLIS = 10_000;
 
   private static final int LARGE_RESULT_BYTES = 1024;
   private static final int HUGE_RESULT_BYTES = 64 << 10;
@@ -121,7 +119,7 @@ public final class RequestIds {
   /** For a partition that has lost its ids: any that it may have applied has expired. */
   public static RequestIds afterLoss(int windowMillis, long wallMillis) {
     RequestIds ids = new RequestIds(windowMillis);
-    ids.horizonMillis = wallMillis + FUTURE_MILLIS;
+    ids.horizonMillis = wallMillis + IdRules.FUTURE_MILLIS;
     return ids;
   }
 
@@ -277,7 +275,7 @@ public final class RequestIds {
       return Verdict.EXPIRED;
     }
     // Such an id cannot be evicted for a long time: that would lift the horizon over everyone else.
-    boolean fromTheFuture = write.issuedMillis() > wallMillis + FUTURE_MILLIS;
+    boolean fromTheFuture = write.issuedMillis() > wallMillis + IdRules.FUTURE_MILLIS;
     return fromTheFuture && weight > roomForFutureIds(write) ? Verdict.NO_ROOM : Verdict.NEW;
   }
 

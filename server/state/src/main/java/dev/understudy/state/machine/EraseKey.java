@@ -26,7 +26,8 @@ public record EraseKey(String key, long erasures) implements SystemCommand {
       return new byte[0];
     }
     boolean isDone = owned.erase(ENOUGH_BYTES);
-    Erasure.note(store, utf8, Objects.requireNonNull(entry.write()), entry.wallMillis());
+    long nowMillis = entry.wallMillis();
+    Erasure.note(store, utf8, Objects.requireNonNull(entry.write()), nowMillis, nowMillis);
     return new byte[isDone ? 1 : 0];
   }
 

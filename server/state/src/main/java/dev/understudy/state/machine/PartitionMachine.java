@@ -297,10 +297,6 @@ public final class PartitionMachine {
     return status;
   }
 
-  public byte[] read(byte[] command) {
-    return instance().read(command);
-  }
-
   public byte[] encodeIds() {
     return (ids == null ? noIds() : ids).encode();
   }

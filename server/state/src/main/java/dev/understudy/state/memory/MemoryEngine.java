@@ -150,7 +150,7 @@ public final class MemoryEngine implements Engine {
   }
 
   @Override
-  public @Nullable ProcessDamage ailment() {
+  public @Nullable ProcessDamage processDamage() {
     return queue.processDamage();
   }
 

@@ -1,6 +1,7 @@
 package dev.understudy.state.memory;
 
 import dev.understudy.env.Completion;
+import dev.understudy.env.Disk;
 import dev.understudy.env.Disk.Lane;
 import dev.understudy.env.DiskFile;
 import dev.understudy.env.Environment;
@@ -26,7 +27,6 @@ final class Packs {
   private static final long MAX_SPARE_BYTES = 256 << 20;
   private static final long SLACK_BYTES = 64 << 10;
   private static final int CLEARED_BYTES = 1 << 20;
-  private static final long RETRY_NANOS = 1_000_000_000;
   private static final long THRIFT_NANOS = 5_000_000_000L;
 
   /** Sparse packs may waste this much before their checkpoints are moved. */
@@ -212,7 +212,7 @@ final class Packs {
             } else {
               staleHeads++;
               env.schedule(
-                  RETRY_NANOS,
+                  Disk.RETRY_NANOS,
                   () -> {
                     staleHeads--;
                     rewriteHead(pack);

@@ -6,12 +6,10 @@ import dev.understudy.env.Timer;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.CallMessage.Response;
 import dev.understudy.protocol.CallMessage.Status;
-import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.state.machine.SystemCommand;
-import dev.understudy.state.machine.Transition;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -21,7 +19,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
-import java.util.function.Supplier;
 
 /** Takes an operator's commands to partitions' primaries, and repeats each until it is answered. */
 public final class Primaries {
@@ -64,14 +61,11 @@ public final class Primaries {
   /** As {@link #read}. The command may run more than once, also after a failure. */
   public void write(
       int partition, SystemCommand command, Consumer<byte[]> then, Consumer<String> failed) {
-    Write write = command.toWrite(env.random());
-    // A transition that does nothing tells where the partition stands now, so its retry is no
-    // repeat.
-    Supplier<Write> attempt =
-        () -> command instanceof Transition ? command.toWrite(env.random()) : write;
+    // A command that does nothing tells where the partition stands now, so its retry is no repeat.
     new Errand(
             partition,
-            tag -> new CallMessage.WriteRequest(tag, partition, false, attempt.get()),
+            tag ->
+                new CallMessage.WriteRequest(tag, partition, false, command.toWrite(env.random())),
             then,
             failed)
         .attempt();

@@ -321,13 +321,6 @@ public final class GroupTable implements Groups {
       return found < 0 ? null : page.value(found);
     }
 
-    public boolean contains(byte[] key) {
-      Object group = group();
-      return group != null
-          && PagedGroup.page(group, PagedGroup.locate(group, key)).find(Words.prefix(key), key)
-              >= 0;
-    }
-
     @Override
     public void put(byte[] key, byte[] value) {
       // Nothing here decodes a value, so any bytes may pass for text.

@@ -60,10 +60,6 @@ public final class GuardedStore implements KeyedStore {
     this.writable = writable;
   }
 
-  public boolean isWritable() {
-    return writable;
-  }
-
   @Override
   public Rows rows(String group) {
     return system(Names.encode(group));

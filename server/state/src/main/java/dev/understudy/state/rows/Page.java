@@ -164,11 +164,6 @@ final class Page {
     return value;
   }
 
-  int rowBytes(int index) {
-    long place = placeOf(index);
-    return keyLength(place) + valueLength(place);
-  }
-
   /** A short key is given in that array of eight bytes. */
   void giveTo(int index, RowSource.Taker taker, byte[] word) {
     long place = placeOf(index);

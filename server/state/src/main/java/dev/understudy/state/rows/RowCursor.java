@@ -47,11 +47,6 @@ public final class RowCursor {
     return page.value(index);
   }
 
-  /** The length of the key and the value. */
-  public int rowBytes() {
-    return page.rowBytes(index);
-  }
-
   public void advance() {
     index += step;
     turnPage();

@@ -409,7 +409,7 @@ public final class RunEngine implements Engine {
   }
 
   @Override
-  public @Nullable ProcessDamage ailment() {
+  public @Nullable ProcessDamage processDamage() {
     ProcessDamage worst = null;
     for (RunWorker worker : workers) {
       ProcessDamage processDamage = worker.queue.processDamage();

@@ -21,6 +21,7 @@ import dev.understudy.state.runs.repair.BadRead;
 import dev.understudy.state.runs.repair.Holes;
 import dev.understudy.state.runs.repair.ReadRetryPause;
 import dev.understudy.state.runs.repair.RunHealth;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -237,8 +238,13 @@ public final class RunState implements ShardedState {
 
   @Override
   public void listParts(List<Object> found) {
-    found.add(this);
+    Collections.addAll(found, this, health);
     calls.listLoopParts(found);
+  }
+
+  /** Reads what a call or a section needs. The caller must keep the sum. */
+  public long warm() {
+    return (takesCalls ? 1 : 0) + calls.warm();
   }
 
   @Override

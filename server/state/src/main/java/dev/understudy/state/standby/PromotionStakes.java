@@ -1,6 +1,7 @@
 package dev.understudy.state.standby;
 
 import dev.understudy.protocol.Role;
+import dev.understudy.protocol.Standby;
 import dev.understudy.state.ids.Mode;
 import dev.understudy.state.machine.Mirrored;
 import dev.understudy.state.machine.Station;
@@ -31,8 +32,6 @@ public record PromotionStakes(
     List<Integer> unpacking,
     List<byte[]> schemas,
     boolean losesMessages) {
-  /** Between a node's clock and its cluster's. */
-  private static final long SKEW_MILLIS = 1000;
 
   /** Throws {@link IllegalArgumentException} unless the cluster is or was a standby. */
   public static PromotionStakes of(List<Station> stations) {
@@ -84,7 +83,8 @@ public record PromotionStakes(
 
   /** The usable partitions have every message that was delivered before this time. */
   private static long deliveredMillis(List<Station> stations) {
-    return usable(stations).mapToLong(Mirrored::throughMillis).min().orElse(0) - SKEW_MILLIS;
+    return usable(stations).mapToLong(Mirrored::throughMillis).min().orElse(0)
+        - Standby.MOST_SKEW_MILLIS;
   }
 
   private static Stream<Mirrored> usable(List<Station> stations) {

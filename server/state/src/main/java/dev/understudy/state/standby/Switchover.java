@@ -38,6 +38,8 @@ public final class Switchover {
   /** The source is closed only once the standby has caught up in less than this. */
   private static final long CLOSE_BEHIND_NANOS = 3_000_000_000L;
 
+  private static final long ROLE_PERIOD_NANOS = 1_000_000_000L;
+
   private static final String TAKEN = "the source has handed over to another standby";
   private static final String REOPENED =
       "another command has opened a part of the source again. Run this one again.";
@@ -337,14 +339,31 @@ public final class Switchover {
   private StationPoll.Round awaitStandby(
       List<Station> ofSource, Runnable then, Consumer<String> otherwise) {
     int factor = standby.partitions / source.partitions;
-    return standby.until(
-        unused -> new AskStation(true),
-        (partition, station) -> hasReached(station, ofSource.get(partition / factor).position()),
-        found -> {
-          wasPartlyPromoted |= found.stream().anyMatch(Station::isPromoted);
-          inheritAll(found, then, otherwise);
-        },
-        otherwise);
+    StationPoll.Round round =
+        standby.until(
+            unused -> new AskStation(true),
+            (partition, station) ->
+                hasReached(station, ofSource.get(partition / factor).position()),
+            found -> {
+              wasPartlyPromoted |= found.stream().anyMatch(Station::isPromoted);
+              inheritAll(found, then, otherwise);
+            },
+            otherwise);
+    endOnceGivenUp(round);
+    return round;
+  }
+
+  /** A standby that is being emptied follows nobody, and so never catches up. */
+  private void endOnceGivenUp(StationPoll.Round round) {
+    Runnable again = () -> endOnceGivenUp(round);
+    env.schedule(
+        ROLE_PERIOD_NANOS,
+        () -> {
+          if (!round.isOver()) {
+            standby.askRole(
+                EmptyingPermit.unlessGivenUp(again, round::fail), silence -> again.run());
+          }
+        });
   }
 
   /** The source's service may change until it has closed. */

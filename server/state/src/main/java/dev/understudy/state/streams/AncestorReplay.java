@@ -1,5 +1,6 @@
 package dev.understudy.state.streams;
 
+import dev.understudy.env.Disk;
 import dev.understudy.env.Environment;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.protocol.Entries;
@@ -16,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 /** Reads the logs of a stream's ancestors, oldest first, for the sections of its partitions. */
 final class AncestorReplay {
   private static final long BUSY_NANOS = 2_000_000;
-  private static final long RETRY_NANOS = 1_000_000_000;
 
   private final StreamState stream;
   private final Environment env;
@@ -73,7 +73,7 @@ final class AncestorReplay {
           Stop.unreadable(
               "entry %d of the log of its parent %d cannot be read"
                   .formatted(next.fromIndex(), next.number()));
-      env.schedule(RETRY_NANOS, this::step);
+      env.schedule(Disk.RETRY_NANOS, this::step);
     } else {
       env.reached("a parent's log is read back");
       stop = null;

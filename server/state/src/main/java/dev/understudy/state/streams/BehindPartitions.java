@@ -1,5 +1,6 @@
 package dev.understudy.state.streams;
 
+import dev.understudy.env.Disk;
 import dev.understudy.env.Environment;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.protocol.Entries;
@@ -25,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class BehindPartitions {
   private static final long BUSY_NANOS = 10_000_000;
-  private static final long RETRY_NANOS = 1_000_000_000;
 
   private final StreamState stream;
   private final Environment env;
@@ -166,7 +166,7 @@ final class BehindPartitions {
       } else if (runs.isEmpty()) {
         String reason = "entry " + from + " of the stream's log cannot be read";
         takers.forEach(each -> lagOf(each).stop = new Stop(reason, Stop.Extent.PART_UNREAD, true));
-        env.schedule(RETRY_NANOS, this::step);
+        env.schedule(Disk.RETRY_NANOS, this::step);
         return;
       }
       for (Entries run : runs) {

@@ -1,5 +1,6 @@
 package dev.understudy.state.streams;
 
+import dev.understudy.env.Warmer;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.Section;
@@ -35,6 +36,7 @@ public final class PartitionStates {
   private final int[] stagedPages;
 
   private final BitSet changed = new BitSet();
+  private final Warmer warmer = new Warmer();
 
   /** Also those that have lost all of these partitions since. */
   private final Set<Shard> shards = new LinkedHashSet<>();
@@ -106,6 +108,26 @@ public final class PartitionStates {
 
   Stream<RunState> used() {
     return Arrays.stream(states).filter(Objects::nonNull);
+  }
+
+  /** Has their cache misses overlap, where {@link #apply} would wait for each in turn. */
+  void expect(List<Section> sections) {
+    RunState[] visited = new RunState[sections.size()];
+    int count = 0;
+    for (Section section : sections) {
+      int place = numbers.indexOf(section.partition());
+      RunState state = place < 0 ? null : states[place];
+      if (state != null
+          && !Objects.requireNonNull(stages[place])
+              .isFilledBy(stagedPages[place], section.partition())) {
+        visited[count++] = state;
+      }
+    }
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += visited[i].warm();
+    }
+    warmer.keep(sum);
   }
 
   /** Says whether the section fits its partition. A replay passes over what that has already. */

@@ -365,7 +365,7 @@ public final class StreamEngine implements Engine {
   }
 
   @Override
-  public @Nullable ProcessDamage ailment() {
-    return runs.ailment();
+  public @Nullable ProcessDamage processDamage() {
+    return runs.processDamage();
   }
 }

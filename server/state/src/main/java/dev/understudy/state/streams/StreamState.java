@@ -288,7 +288,7 @@ public final class StreamState implements ShardedState {
     if (position.index() >= reached.index()) {
       reached = position;
     }
-
+    partitions.expect(entry.sections());
     for (Section section : entry.sections()) {
       if (!partitions.numbers.contains(section.partition())) {
         throw new IllegalStateException(

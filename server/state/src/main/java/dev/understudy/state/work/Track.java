@@ -68,6 +68,11 @@ public final class Track extends Warmable {
   private record Bar(
       ByteBuffer command, int method, int overruns, long untilNanos, long methodUntilNanos) {}
 
+  /** Reads both ends of the loop's part. The caller must keep the sum. */
+  public long warm() {
+    return calls + gatheredAt + (surplus == null ? 0 : 1);
+  }
+
   /**
    * Whether a call has the partition's state on a thread of its own, so that no other may touch it.
    */

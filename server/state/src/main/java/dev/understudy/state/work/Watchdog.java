@@ -79,9 +79,6 @@ final class Watchdog {
   private long noThreadUntilNanos;
   private boolean lacksThreads;
 
-  /** For the worker, so it is set before the next thread starts. */
-  private volatile boolean anyAside;
-
   private enum Stage {
     RUNNING,
     /**
@@ -275,7 +272,7 @@ final class Watchdog {
         return;
       }
       now.park();
-      anyAside = true;
+
       agenda.running.set(null);
       thread = env.replaceWorker(0);
       if (thread == null) {
@@ -291,7 +288,6 @@ final class Watchdog {
 
   private void leaveOnWorker(Running slow) {
     agenda.keep(slow);
-    anyAside = !aside.isEmpty();
 
     noThreadUntilNanos = env.nanos() + NO_THREAD_NANOS;
     if (!lacksThreads) {
@@ -417,7 +413,7 @@ final class Watchdog {
     Aside each =
         aside.stream().filter(call -> call.running.equals(returned)).findAny().orElseThrow();
     aside.remove(each);
-    anyAside = !aside.isEmpty();
+
     if (each.stage == Stage.RUNNING) {
       queue.resume(returned);
     }
@@ -428,10 +424,6 @@ final class Watchdog {
         .filter(each -> each.stage == Stage.RUNNING && each.method != 0)
         .mapToLong(each -> Objects.requireNonNull(each.running.task().track()).otherBytes)
         .sum();
-  }
-
-  boolean hasCallsAside() {
-    return anyAside;
   }
 
   /** A call that waits for the disk shows a stall just as the worker would. */

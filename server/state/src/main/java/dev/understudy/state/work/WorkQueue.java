@@ -297,11 +297,6 @@ public final class WorkQueue {
     return Math.max(batchesOut == 0 ? 0 : env.nanos() - progressNanos, watchdog.stalledNanos());
   }
 
-  /** Whether some call, revoked or not, still runs on a thread of its own. It is for the worker. */
-  public boolean hasCallsAside() {
-    return watchdog.hasCallsAside();
-  }
-
   public @Nullable ProcessDamage processDamage() {
     return watchdog.processDamage();
   }

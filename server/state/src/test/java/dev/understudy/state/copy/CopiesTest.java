@@ -108,6 +108,20 @@ class CopiesTest {
   }
 
   @Test
+  void urgentCopiesKeepAShortPathBusyThoughItLosesPackets() {
+    Holder heavy = holder(1L << 40);
+    Holder learner = holder(1L << 40);
+    heavy.machine.degradeNetwork(0.04, Duration.ofMillis(2));
+    for (int partition = 0; partition < 4; partition++) {
+      heavy.states.put(partition, bytes(10));
+      learner.fetch(partition, true, heavy);
+    }
+    world.runFor(Duration.ofSeconds(60));
+    long rate = learner.receivedBytes() / 60;
+    assertTrue(rate > 5.5 * MB, rate + " bytes a second");
+  }
+
+  @Test
   void aCancelledCopyFreesItsSenderAndLaterItsFile() {
     source.states.put(1, state);
     target.fetch(1, false, source);

@@ -2,43 +2,15 @@ package dev.understudy.state.runs;
 
 import dev.understudy.api.Rows;
 import dev.understudy.api.Store;
-import dev.understudy.service.Service;
-import dev.understudy.service.StateMachine;
 import java.util.Random;
 import java.util.zip.CRC32C;
 
 /** Runs {@link ScriptedService}'s commands on many sets of groups, of which a few are busy. */
-final class ManyGroupsService implements Service {
+final class ManyGroupsService extends CommandService {
   private static final int SETS = 200;
 
-  @Override
-  public boolean usesStore() {
-    return true;
-  }
-
-  @Override
-  public StateMachine open(Store store) {
-    return new StateMachine() {
-      @Override
-      public byte[] write(byte[] command, long wallMillis, long seed) {
-        return run(store, command);
-      }
-
-      @Override
-      public byte[] read(byte[] command) {
-        return run(store, command);
-      }
-    };
-  }
-
-  @Override
-  public byte[] schema() {
-    return new byte[0];
-  }
-
-  @Override
-  public Gate gate(byte[] enabledSchema, int partitions) {
-    return (command, write, partition) -> null;
+  ManyGroupsService() {
+    super(ManyGroupsService::run);
   }
 
   static byte[] run(Store store, byte[] command) {

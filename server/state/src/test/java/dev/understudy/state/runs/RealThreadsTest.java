@@ -18,6 +18,7 @@ import dev.understudy.runtime.Security;
 import dev.understudy.runtime.disk.Storage;
 import dev.understudy.service.encoding.Names;
 import dev.understudy.state.DiskStore;
+import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.PartitionState.Completed;
 import dev.understudy.state.PartitionState.Movable;
 import dev.understudy.state.StateSettings;
@@ -61,11 +62,14 @@ class RealThreadsTest implements Host.Events {
   private CompletableFuture<Void> end;
   private int unfinished;
   private int exports;
+  private boolean allReadAtOnce;
+  private final ArrayDeque<Partition> refused = new ArrayDeque<>();
   @TempDir Path directory;
 
   @Test
   void everyAnswerAndCopyIsTheModels() throws Exception {
     inNewProcess(Partition::goOn);
+    allReadAtOnce = true;
     inNewProcess(partition -> partition.readEverything(this::onFinished));
 
     assertTrue(misses.get() > 0 && exports > 0, misses + " misses and " + exports + " exports");
@@ -98,8 +102,15 @@ class RealThreadsTest implements Host.Events {
   }
 
   private void onFinished() {
-    if (--unfinished == 0) {
+    if (--unfinished > 0) {
+      return;
+    } else if (refused.isEmpty()) {
       end.complete(null);
+    } else {
+      // Alone it must find room, or the others have not given theirs back.
+      allReadAtOnce = false;
+      unfinished = 1;
+      refused.remove().readEverything(this::onFinished);
     }
   }
 
@@ -184,10 +195,27 @@ class RealThreadsTest implements Host.Events {
     void readEverything(Runnable then) {
       state.read(
           ScriptedService.EVERYTHING,
-          (status, result) -> {
-            assertEquals(Status.OK, status);
-            assertArrayEquals(digestOf(model), result);
-            then.run();
+          new Answer() {
+            private volatile boolean foundNoRoom;
+
+            @Override
+            public void onNoRoomToFetch() {
+              foundNoRoom = true;
+            }
+
+            @Override
+            public void accept(Status status, byte[] result) {
+              // The blocks that the other partitions' calls hold can fill it. No other refusal is
+              // due.
+              if (status == Status.OVERLOADED && foundNoRoom && allReadAtOnce) {
+                refused.add(Partition.this);
+                onFinished();
+                return;
+              }
+              assertEquals(Status.OK, status);
+              assertArrayEquals(digestOf(model), result);
+              then.run();
+            }
           });
     }
 

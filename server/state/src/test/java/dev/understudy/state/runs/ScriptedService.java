@@ -2,8 +2,6 @@ package dev.understudy.state.runs;
 
 import dev.understudy.api.Rows;
 import dev.understudy.api.Store;
-import dev.understudy.service.Service;
-import dev.understudy.service.StateMachine;
 import dev.understudy.state.DiskStore;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -16,7 +14,7 @@ import java.util.zip.CRC32C;
  * checksum of all that it saw, so equal results mean equal behaviour. A longer command ends in an
  * error.
  */
-final class ScriptedService implements Service {
+final class ScriptedService extends CommandService {
   private static final String[] GROUPS = {"", "a", "a\0", "ab", "é", "\uD800", "\uD801", "big"};
   private static final byte[] COUNTER = {0, 0, 0};
   private static final byte[] LOWEST = {};
@@ -25,34 +23,8 @@ final class ScriptedService implements Service {
   /** Reads every row. */
   static final byte[] EVERYTHING = {};
 
-  @Override
-  public boolean usesStore() {
-    return true;
-  }
-
-  @Override
-  public StateMachine open(Store store) {
-    return new StateMachine() {
-      @Override
-      public byte[] write(byte[] command, long wallMillis, long seed) {
-        return run(store, command);
-      }
-
-      @Override
-      public byte[] read(byte[] command) {
-        return run(store, command);
-      }
-    };
-  }
-
-  @Override
-  public byte[] schema() {
-    return new byte[0];
-  }
-
-  @Override
-  public Gate gate(byte[] enabledSchema, int partitions) {
-    return (command, write, partition) -> null;
+  ScriptedService() {
+    super(ScriptedService::run);
   }
 
   static byte[] run(Store store, byte[] command) {

@@ -1,5 +1,7 @@
 package dev.understudy.simulation.check;
 
+import static dev.understudy.env.Nanos.SECOND;
+
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
@@ -27,7 +29,6 @@ import java.util.stream.Stream;
  */
 public final class ArchiveCheck {
   private static final String RULE = "backup";
-  private static final long SECOND = 1_000_000_000;
 
   /** As long as a partition may take to serve again. */
   private static final int MOST_SECONDS_BEHIND = 15;

@@ -1,5 +1,7 @@
 package dev.understudy.simulation.explore;
 
+import static dev.understudy.env.Nanos.MILLISECOND;
+
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fault.Kind;
 import dev.understudy.workload.scenario.Scenario;
@@ -11,7 +13,6 @@ import java.util.List;
  * Some returns also meet a fault of their own.
  */
 final class AbsenceDraw {
-  private static final long MILLIS = 1_000_000;
 
   private AbsenceDraw() {}
 
@@ -22,13 +23,13 @@ final class AbsenceDraw {
       var node = FaultDraw.targets("node:" + dice.below(drawn.fleet().nodes()));
       int lasting = 1000 + dice.below((int) Math.min(4000, stormMillis - at - 1000) + 1);
       Kind kind = dice.pick(Kind.KILL, Kind.POWER_LOSS, Kind.ISOLATE);
-      faults.add(Fault.of(at * MILLIS, kind, node, lasting * MILLIS));
+      faults.add(Fault.of(at * MILLISECOND, kind, node, lasting * MILLISECOND));
       at += lasting + dice.below(600);
       if (dice.oneIn(2) && at + 300 < stormMillis) {
         Kind second =
             dice.pick(Kind.POWER_LOSS, Kind.POWER_LOSS, Kind.FULL_DISK, Kind.CORRUPT_STORE);
-        long secondNanos = second == Kind.CORRUPT_STORE ? Fault.NEVER : 300 * MILLIS;
-        faults.add(Fault.of(at * MILLIS, second, node, secondNanos));
+        long secondNanos = second == Kind.CORRUPT_STORE ? Fault.NEVER : 300 * MILLISECOND;
+        faults.add(Fault.of(at * MILLISECOND, second, node, secondNanos));
       }
     }
     faults.sort(Comparator.comparingLong(Fault::atNanos));

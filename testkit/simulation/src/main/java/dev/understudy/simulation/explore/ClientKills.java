@@ -1,5 +1,7 @@
 package dev.understudy.simulation.explore;
 
+import static dev.understudy.env.Nanos.MILLISECOND;
+
 import dev.understudy.emulator.SeededRandom;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Scenario;
@@ -9,7 +11,6 @@ import java.util.List;
 
 /** Kills clients early in a workload, which cuts an application's actions short. */
 final class ClientKills {
-  private static final long MILLIS = 1_000_000;
 
   private ClientKills() {}
 
@@ -17,16 +18,16 @@ final class ClientKills {
     Dice dice = new Dice(SeededRandom.mix(seed, 171));
     // Later ones would fall into the calm in which P4 is judged.
     int stormMillis =
-        (int) Math.max(1, Math.min(scenario.workload().durationNanos() / 2 / MILLIS, 3000));
+        (int) Math.max(1, Math.min(scenario.workload().durationNanos() / 2 / MILLISECOND, 3000));
     List<Fault> faults = new ArrayList<>(scenario.faults());
     for (int left = dice.pick(0, 1, 3, 6); left > 0; left--) {
       String client = "client:" + dice.below(scenario.workload().clients());
       faults.add(
           Fault.of(
-              dice.below(stormMillis) * MILLIS,
+              dice.below(stormMillis) * MILLISECOND,
               Fault.Kind.KILL,
               FaultDraw.targets(client),
-              dice.pick(10, 300) * MILLIS));
+              dice.pick(10, 300) * MILLISECOND));
     }
     faults.sort(Comparator.comparingLong(Fault::atNanos));
     return scenario.withFaults(faults);

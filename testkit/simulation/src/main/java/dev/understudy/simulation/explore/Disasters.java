@@ -1,5 +1,7 @@
 package dev.understudy.simulation.explore;
 
+import static dev.understudy.env.Nanos.MILLISECOND;
+
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fault.Kind;
 import java.util.ArrayList;
@@ -12,8 +14,6 @@ import java.util.List;
 final class Disasters {
   /** None lasts longer. */
   static final long LONGEST_MILLIS = 20_000;
-
-  private static final long MILLIS = 1_000_000;
 
   private Disasters() {}
 
@@ -107,11 +107,12 @@ final class Disasters {
 
   private static Fault image(long atMillis, String target, long fromMillis, long forMillis) {
     return fault(atMillis, Kind.ROLLBACK, target, forMillis)
-        .withRollback(fromMillis * MILLIS)
+        .withRollback(fromMillis * MILLISECOND)
         .withReboot(true);
   }
 
   private static Fault fault(long atMillis, Kind kind, String target, long forMillis) {
-    return Fault.of(atMillis * MILLIS, kind, FaultDraw.targets(target), forMillis * MILLIS);
+    return Fault.of(
+        atMillis * MILLISECOND, kind, FaultDraw.targets(target), forMillis * MILLISECOND);
   }
 }

@@ -1,5 +1,7 @@
 package dev.understudy.simulation.explore;
 
+import static dev.understudy.env.Nanos.MILLISECOND;
+
 import dev.understudy.node.Timing;
 import dev.understudy.settings.Tuning;
 import dev.understudy.workload.scenario.Fault;
@@ -23,7 +25,6 @@ import java.util.List;
  * itself spares the last one that holds a write.
  */
 final class FaultDraw {
-  private static final long MILLIS = 1_000_000;
 
   /** Longer than the default wait before a full copy replaces a node. */
   static final long LONG_ABSENCE_MILLIS = 61_000;
@@ -79,13 +80,13 @@ final class FaultDraw {
     if (fleet.replicas() > 1 && !dice.oneIn(4)) {
       faults.add(
           Fault.of(
-              stormMillis * MILLIS,
+              stormMillis * MILLISECOND,
               forGood,
               targets(dice.oneIn(8) ? "backups:u0" : oneNode()),
               Fault.NEVER));
     }
     if (fleet.managers() >= 3 && dice.oneIn(2)) {
-      faults.add(Fault.of(stormMillis * MILLIS, forGood, targets(oneManager()), Fault.NEVER));
+      faults.add(Fault.of(stormMillis * MILLISECOND, forGood, targets(oneManager()), Fault.NEVER));
     }
     if (dice.oneIn(3)) {
       faults.add(lastingPartialFault());
@@ -95,10 +96,10 @@ final class FaultDraw {
       long away = LONG_ABSENCE_MILLIS + dice.below((int) (stormMillis - LONG_ABSENCE_MILLIS - at));
       faults.add(
           Fault.of(
-              at * MILLIS,
+              at * MILLISECOND,
               forGood,
               targets(dice.pick(oneNode(), oneNode(), "backups:u0", oneManager())),
-              away * MILLIS));
+              away * MILLISECOND));
     }
     if (dice.oneIn(2)) {
       long start = dice.below((int) Math.max(1, stormMillis - TimedFaultSequences.LONGEST_MILLIS));
@@ -107,7 +108,8 @@ final class FaultDraw {
         faults.removeIf(
             fault ->
                 fault.forNanos() != Fault.NEVER
-                    && fault.atNanos() < (start + TimedFaultSequences.LONGEST_MILLIS) * MILLIS);
+                    && fault.atNanos()
+                        < (start + TimedFaultSequences.LONGEST_MILLIS) * MILLISECOND);
       }
       faults.addAll(
           TimedFaultSequences.draw(dice, fleet, start, !ownFaults, leaseOutlastsSuspicion));
@@ -122,24 +124,26 @@ final class FaultDraw {
   /** It lasts through the other faults, and through a restart, which forgets how wrong it is. */
   private void oneWrongClock() {
     String node = "node:" + dice.below(fleet.nodes());
-    faults.add(detail(Fault.of(0, Kind.CLOCK_JUMP, targets(node), stormMillis * MILLIS)));
+    faults.add(detail(Fault.of(0, Kind.CLOCK_JUMP, targets(node), stormMillis * MILLISECOND)));
     long at = dice.below((int) stormMillis);
     long lasting = Math.min(stormMillis - at, dice.pick(10, 1500));
     faults.add(
-        Fault.of(at * MILLIS, Kind.KILL, targets(dice.pick(node, "nodes")), lasting * MILLIS));
+        Fault.of(
+            at * MILLISECOND, Kind.KILL, targets(dice.pick(node, "nodes")), lasting * MILLISECOND));
   }
 
   /** It begins about when others go down for good, and leaves P4 in force for most partitions. */
   private Fault lastingPartialFault() {
-    long at = Math.max(0, stormMillis - dice.pick(0, dice.below(300), dice.below(3000))) * MILLIS;
+    long at =
+        Math.max(0, stormMillis - dice.pick(0, dice.below(300), dice.below(3000))) * MILLISECOND;
     List<Target> some = targets(dice.pick(oneNode(), oneManager(), "rack:0", "nodes", "all"));
     return switch (dice.below(6)) {
       case 0 ->
           Fault.of(at, Kind.SLOW_DISK, some, Fault.NEVER)
-              .withSync(dice.pick(50, 200, 800) * MILLIS);
+              .withSync(dice.pick(50, 200, 800) * MILLISECOND);
       case 1 ->
           Fault.of(at, Kind.BAD_NETWORK, some, Fault.NEVER)
-              .withNetwork(dice.pick(0.02, 0.1, 0.4), dice.pick(1, 20) * MILLIS);
+              .withNetwork(dice.pick(0.02, 0.1, 0.4), dice.pick(1, 20) * MILLISECOND);
       default -> {
         List<String> sides =
             new ArrayList<>(
@@ -173,10 +177,12 @@ final class FaultDraw {
             || kind == Kind.JOIN
             || kind == Kind.REPLACE_MANAGER;
     faults.add(
-        detail(Fault.of(at * MILLIS, kind, target, instant ? Fault.NEVER : lasting * MILLIS)));
+        detail(
+            Fault.of(
+                at * MILLISECOND, kind, target, instant ? Fault.NEVER : lasting * MILLISECOND)));
     if (kind == Kind.CORRUPT_DISK && !dice.oneIn(4)) {
       // Most damage shows only when the files are read again.
-      faults.add(Fault.of(at * MILLIS, Kind.KILL, target, lasting * MILLIS));
+      faults.add(Fault.of(at * MILLISECOND, Kind.KILL, target, lasting * MILLISECOND));
     }
     lastAt = at;
     lastEnd = at + lasting;
@@ -248,17 +254,18 @@ final class FaultDraw {
               dice.oneIn(3));
       case RESTART -> fault.withReboot(dice.oneIn(2));
       case ROLLBACK -> {
-        int oldest = (int) (fault.atNanos() / MILLIS);
-        long age = dice.below(Math.min(oldest, dice.pick(10, 300, 3000, oldest)) + 1) * MILLIS;
+        int oldest = (int) (fault.atNanos() / MILLISECOND);
+        long age = dice.below(Math.min(oldest, dice.pick(10, 300, 3000, oldest)) + 1) * MILLISECOND;
         yield fault.withRollback(fault.atNanos() - age).withReboot(!dice.oneIn(3));
       }
       case BAD_NETWORK ->
-          fault.withNetwork(dice.pick(0.0, 0.02, 0.1, 0.4), dice.pick(1, 20, 150, 400) * MILLIS);
-      case SLOW_DISK -> fault.withSync(dice.pick(20, 200, 900, 3000) * MILLIS);
-      case SLOW_STORE -> fault.withDelay(dice.pick(2, 20, 300, 10_000) * MILLIS);
+          fault.withNetwork(
+              dice.pick(0.0, 0.02, 0.1, 0.4), dice.pick(1, 20, 150, 400) * MILLISECOND);
+      case SLOW_DISK -> fault.withSync(dice.pick(20, 200, 900, 3000) * MILLISECOND);
+      case SLOW_STORE -> fault.withDelay(dice.pick(2, 20, 300, 10_000) * MILLISECOND);
       case CLOCK_DRIFT -> fault.withDrift(dice.pick(500, -500, 30_000, -30_000));
       case CLOCK_JUMP ->
-          fault.withJump(dice.pick(-1, 1) * dice.pick(300L, 5000L, 3_600_000L) * MILLIS);
+          fault.withJump(dice.pick(-1, 1) * dice.pick(300L, 5000L, 3_600_000L) * MILLISECOND);
       default -> fault;
     };
   }
@@ -268,7 +275,7 @@ final class FaultDraw {
     Kind kind = dice.pick(Kind.KILL, Kind.POWER_LOSS);
     long at = dice.below((int) stormMillis);
     for (int crash = 0; crash < 6 && at + 10 < stormMillis; crash++) {
-      faults.add(Fault.of(at * MILLIS, kind, target, 10 * MILLIS));
+      faults.add(Fault.of(at * MILLISECOND, kind, target, 10 * MILLISECOND));
       at += 11 + dice.below(dice.pick(10, 100, 1000));
     }
   }
@@ -278,9 +285,10 @@ final class FaultDraw {
     long at = moment();
     if (dice.oneIn(2)) {
       List<Target> wrong = targets(dice.pick(oneManager(), "managers", oneNode()));
-      faults.add(detail(Fault.of(0, Kind.CLOCK_JUMP, wrong, stormMillis * MILLIS)));
+      faults.add(detail(Fault.of(0, Kind.CLOCK_JUMP, wrong, stormMillis * MILLISECOND)));
     }
-    faults.add(Fault.of(at * MILLIS, Kind.JOIN, targets("client:" + (clients - 1)), Fault.NEVER));
+    faults.add(
+        Fault.of(at * MILLISECOND, Kind.JOIN, targets("client:" + (clients - 1)), Fault.NEVER));
   }
 
   private String oneNode() {
@@ -296,9 +304,9 @@ final class FaultDraw {
     if (dice.oneIn(2)) {
       faults.clear();
     }
-    long at = dice.below((int) stormMillis / 2) * MILLIS;
+    long at = dice.below((int) stormMillis / 2) * MILLISECOND;
     List<Target> hosts = targets(dice.pick("nodes", "nodes", "all", "managers"));
-    faults.add(Fault.of(at, Kind.ROLL, hosts, dice.pick(0, 0, 300, 4000) * MILLIS));
+    faults.add(Fault.of(at, Kind.ROLL, hosts, dice.pick(0, 0, 300, 4000) * MILLISECOND));
     faults.sort(Comparator.comparingLong(Fault::atNanos));
   }
 
@@ -309,36 +317,36 @@ final class FaultDraw {
     int left = (int) stormMillis - at;
     if (dice.oneIn(2)) {
       Kind away = dice.pick(Kind.KILL, Kind.POWER_LOSS, Kind.ISOLATE, Kind.PAUSE);
-      faults.add(Fault.of(at * MILLIS, away, node, (1 + dice.below(left)) * MILLIS));
+      faults.add(Fault.of(at * MILLISECOND, away, node, (1 + dice.below(left)) * MILLISECOND));
     }
-    long lasting = dice.oneIn(3) ? Fault.NEVER : (1 + dice.below(left)) * MILLIS;
-    faults.add(Fault.of(at * MILLIS, Kind.REMOVE, node, lasting));
+    long lasting = dice.oneIn(3) ? Fault.NEVER : (1 + dice.below(left)) * MILLISECOND;
+    faults.add(Fault.of(at * MILLISECOND, Kind.REMOVE, node, lasting));
     faults.sort(Comparator.comparingLong(Fault::atNanos));
   }
 
   /** They last through most of the storm, or for good. */
   static void addRepeatedPauses(Dice dice, List<Fault> faults, long stormMillis) {
     int at = dice.below((int) stormMillis / 2);
-    long lasting = dice.oneIn(3) ? Fault.NEVER : (stormMillis - at) * MILLIS;
+    long lasting = dice.oneIn(3) ? Fault.NEVER : (stormMillis - at) * MILLISECOND;
     List<Target> hit = targets(dice.pick("primary:u0", "backup:u0", "rack:0", "nodes", "all"));
     Pauses shape =
         dice.pick(
-            new Pauses(3000 * MILLIS, 5 * MILLIS, 300 * MILLIS, false),
-            new Pauses(30 * MILLIS, 5 * MILLIS, 50 * MILLIS, false),
-            new Pauses(500 * MILLIS, 50 * MILLIS, 200 * MILLIS, dice.oneIn(2)),
+            new Pauses(3000 * MILLISECOND, 5 * MILLISECOND, 300 * MILLISECOND, false),
+            new Pauses(30 * MILLISECOND, 5 * MILLISECOND, 50 * MILLISECOND, false),
+            new Pauses(500 * MILLISECOND, 50 * MILLISECOND, 200 * MILLISECOND, dice.oneIn(2)),
             // About as long as a lease, a grace or a suspicion.
-            new Pauses(1000 * MILLIS, 150 * MILLIS, 900 * MILLIS, false));
-    faults.add(Fault.of(at * MILLIS, Kind.REPEATED_PAUSES, hit, lasting).withPauses(shape));
+            new Pauses(1000 * MILLISECOND, 150 * MILLISECOND, 900 * MILLISECOND, false));
+    faults.add(Fault.of(at * MILLISECOND, Kind.REPEATED_PAUSES, hit, lasting).withPauses(shape));
     faults.sort(Comparator.comparingLong(Fault::atNanos));
   }
 
   /** For a fleet of at least two zones. */
   static void addZoneFault(Dice dice, List<Fault> faults, long stormMillis) {
     int at = dice.below((int) stormMillis / 2);
-    long lasting = (1 + dice.below((int) stormMillis - at)) * MILLIS;
+    long lasting = (1 + dice.below((int) stormMillis - at)) * MILLISECOND;
     Kind kind = dice.pick(Kind.CUT, Kind.CUT, Kind.POWER_LOSS, Kind.ISOLATE);
     int zone = dice.below(2);
-    Fault fault = Fault.of(at * MILLIS, kind, targets("zone:" + zone), lasting);
+    Fault fault = Fault.of(at * MILLISECOND, kind, targets("zone:" + zone), lasting);
     faults.add(
         kind == Kind.CUT ? fault.withCut(targets("zone:" + (1 - zone)), dice.oneIn(4)) : fault);
     faults.sort(Comparator.comparingLong(Fault::atNanos));

@@ -77,9 +77,10 @@ final class OverloadDraw {
     if (faulty) {
       return StreamDraw.withRegroupings(drawn, seed);
     }
-    // A few keys may leave some node with room. Each may then move once, which is two changes.
+    // Among more than three, a few keys may leave a node with room. Each may then move once, which
+    // is two changes.
     int moves = Math.min(FEW_USERS, 2 * drawn.fleet().partitions());
-    int changes = drawn.bursts().get(0).users() == FEW_USERS ? 2 * moves : 0;
+    int changes = drawn.bursts().get(0).users() == FEW_USERS && nodes > 3 ? 2 * moves : 0;
     return drawn.withLimit("under_replicated_s", 0).withLimit("reconfigurations", changes);
   }
 

@@ -1,5 +1,7 @@
 package dev.understudy.simulation.explore;
 
+import static dev.understudy.env.Nanos.SECOND;
+
 import dev.understudy.simulation.Result;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Origin;
@@ -22,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * same race. Each candidate therefore gets a few, tried side by side.
  */
 final class Shrinker {
-  private static final long SECOND = 1_000_000_000;
   private static final int SEEDS_PER_CANDIDATE = 4;
   private static final int MOST_RUNS = 600;
 

@@ -1,5 +1,7 @@
 package dev.understudy.simulation.explore;
 
+import static dev.understudy.env.Nanos.MILLISECOND;
+
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fault.Kind;
 import dev.understudy.workload.scenario.Fleet;
@@ -11,8 +13,6 @@ final class TimedFaultSequences {
   /** None begins a fault later. */
   static final long LONGEST_MILLIS = 3000;
 
-  private static final long MILLIS = 1_000_000;
-
   private final Dice dice;
   private final Fleet fleet;
   private final long start;
@@ -21,7 +21,7 @@ final class TimedFaultSequences {
   private TimedFaultSequences(Dice dice, Fleet fleet, long startMillis) {
     this.dice = dice;
     this.fleet = fleet;
-    start = startMillis * MILLIS;
+    start = startMillis * MILLISECOND;
   }
 
   static List<Fault> draw(
@@ -127,7 +127,7 @@ final class TimedFaultSequences {
   private void slightlyOldDiskAfterBlackout() {
     faults.add(
         fault(500, Kind.ROLLBACK, dice.pick("primary:u0", "backup:u0"), 100)
-            .withRollback(start + dice.below(500) * MILLIS));
+            .withRollback(start + dice.below(500) * MILLISECOND));
     faults.add(fault(500, Kind.POWER_LOSS, "nodes", 100));
   }
 
@@ -198,11 +198,12 @@ final class TimedFaultSequences {
 
   private Fault rollback(long atMillis, String target, long toMillis, long forMillis) {
     return fault(atMillis, Kind.ROLLBACK, target, forMillis)
-        .withRollback(start + toMillis * MILLIS)
+        .withRollback(start + toMillis * MILLISECOND)
         .withReboot(!dice.oneIn(3));
   }
 
   private Fault fault(long atMillis, Kind kind, String target, long forMillis) {
-    return Fault.of(start + atMillis * MILLIS, kind, FaultDraw.targets(target), forMillis * MILLIS);
+    return Fault.of(
+        start + atMillis * MILLISECOND, kind, FaultDraw.targets(target), forMillis * MILLISECOND);
   }
 }

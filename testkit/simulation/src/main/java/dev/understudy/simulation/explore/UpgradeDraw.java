@@ -1,5 +1,7 @@
 package dev.understudy.simulation.explore;
 
+import static dev.understudy.env.Nanos.MILLISECOND;
+
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fault.Kind;
 import dev.understudy.workload.scenario.Fleet;
@@ -9,7 +11,6 @@ import java.util.List;
 
 /** Draws an upgrade of Understudy in any order and at any pace, with second thoughts. */
 final class UpgradeDraw {
-  private static final long MILLIS = 1_000_000;
 
   private UpgradeDraw() {}
 
@@ -40,6 +41,6 @@ final class UpgradeDraw {
 
   private static Fault step(Dice dice, long atMillis, Kind kind, String name) {
     return Fault.of(
-        atMillis * MILLIS, kind, FaultDraw.targets(name), dice.pick(0, 0, 300) * MILLIS);
+        atMillis * MILLISECOND, kind, FaultDraw.targets(name), dice.pick(0, 0, 300) * MILLISECOND);
   }
 }

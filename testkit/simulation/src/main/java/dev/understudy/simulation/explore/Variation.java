@@ -1,5 +1,7 @@
 package dev.understudy.simulation.explore;
 
+import static dev.understudy.env.Nanos.MILLISECOND;
+
 import dev.understudy.emulator.SeededRandom;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Scenario;
@@ -10,7 +12,6 @@ import java.util.Comparator;
  * causes made each symptom, and how fast the hardware was.
  */
 final class Variation {
-  private static final long MILLISECOND = 1_000_000;
 
   private final Dice dice;
   private final int spreadMillis;

@@ -1,5 +1,7 @@
 package dev.understudy.simulation.faults;
 
+import static dev.understudy.env.Nanos.MILLISECOND;
+
 import dev.understudy.simulation.Host;
 import dev.understudy.simulation.operators.RemovalOperator;
 import dev.understudy.state.copy.Snapshots;
@@ -7,11 +9,10 @@ import dev.understudy.workload.scenario.Fault;
 
 /** Tells the faults that a process must work through from those that excuse it. */
 final class ProcessFaults {
-  private static final long MILLIS = 1_000_000;
-  private static final long MILD_SYNC_NANOS = 1000 * MILLIS;
-  private static final long MILD_STORE_NANOS = 2 * MILLIS;
-  private static final long MILD_PAUSE_NANOS = 300 * MILLIS;
-  private static final long MILD_DELAY_NANOS = 20 * MILLIS;
+  private static final long MILD_SYNC_NANOS = 1000 * MILLISECOND;
+  private static final long MILD_STORE_NANOS = 2 * MILLISECOND;
+  private static final long MILD_PAUSE_NANOS = 300 * MILLISECOND;
+  private static final long MILD_DELAY_NANOS = 20 * MILLISECOND;
 
   /** Two such machines lose a fifth of the packets between them. */
   private static final double MILD_LOSS = 0.1;

@@ -1,5 +1,7 @@
 package dev.understudy.simulation.operators;
 
+import static dev.understudy.env.Nanos.MILLISECOND;
+
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.SeededRandom;
 import dev.understudy.emulator.World;
@@ -43,7 +45,6 @@ public final class RecoveryOperator {
   private static final long IN_TOUCH_NANOS = 1_000_000_000L;
   private static final int LOOKS_PER_RECOVERY = 4;
   private static final Duration WRITE_OFF_PERIOD = Duration.ofSeconds(7);
-  private static final long MILLIS = 1_000_000;
 
   private final World world;
   private final EmulatedCluster cluster;
@@ -262,13 +263,13 @@ public final class RecoveryOperator {
               drawNanos(10, 100, 1000, 5000),
               random.nextInt(3) == 0 ? Kind.KILL : Kind.POWER_LOSS,
               List.of(Target.parse(targets.get(random.nextInt(targets.size())))),
-              MILLIS + drawNanos(10, 1000, 5000));
+              MILLISECOND + drawNanos(10, 1000, 5000));
       injector.schedule(List.of(crash), Duration.ZERO);
     }
   }
 
   private long drawNanos(int... boundsMillis) {
-    return random.nextLong(boundsMillis[random.nextInt(boundsMillis.length)] * MILLIS);
+    return random.nextLong(boundsMillis[random.nextInt(boundsMillis.length)] * MILLISECOND);
   }
 
   private Config config(int partition) {

@@ -1,11 +1,12 @@
 package dev.understudy.workload.report;
 
+import static dev.understudy.env.Nanos.SECOND;
+
 import org.HdrHistogram.Histogram;
 
 /** What clients measured. One loop fills it in; afterwards several are added up. */
 public final class Measurements {
   private static final int DIGITS = 2;
-  private static final long SECOND = 1_000_000_000;
 
   final Histogram writeMicros = new Histogram(DIGITS);
   final Histogram readMicros = new Histogram(DIGITS);

@@ -33,7 +33,6 @@ final class GivenUpFiles {
   private static final String DRAFT = "given-up.new";
   private static final int FORMAT = 1;
   private static final long FULL_BYTES = 64 << 20;
-  private static final long RETRY_NANOS = 1_000_000_000;
 
   /** A stand-in may wait for these steps, which would each queue behind bulk work. */
   private static final Lane LANE = Lane.MANIFEST;
@@ -89,7 +88,7 @@ final class GivenUpFiles {
           "partition %d cannot set aside what a recovery gave up, and stays as it is here: %s"
               .formatted(part.partition, reason));
     }
-    env.schedule(RETRY_NANOS, () -> save(part));
+    env.schedule(Disk.RETRY_NANOS, () -> save(part));
   }
 
   /** One file, which gets its name once it is whole. */
@@ -180,7 +179,7 @@ final class GivenUpFiles {
       if (Stop.isWhole(state.stop())) {
         onExport(part, turn, null);
       } else if (turn == endedExports) {
-        env.schedule(RETRY_NANOS, () -> watchForStop(part, state, turn));
+        env.schedule(Disk.RETRY_NANOS, () -> watchForStop(part, state, turn));
       }
     }
 

@@ -1,6 +1,7 @@
 package dev.understudy.node.replica.due;
 
 import dev.understudy.env.Environment;
+import dev.understudy.env.Throttle;
 import dev.understudy.env.Timer;
 import dev.understudy.node.link.NodeClock;
 import dev.understudy.node.link.NodeParts;
@@ -31,8 +32,6 @@ public final class DueQueue {
   /** The wall clock may be put right meanwhile. */
   private static final long LONGEST_SLEEP_MILLIS = 1000;
 
-  private static final long ALARM_GAP_NANOS = 60_000_000_000L;
-
   final DueRoom room;
 
   private final Environment env;
@@ -40,7 +39,7 @@ public final class DueQueue {
   // Thousands of partitions may each have one timer due, and a few of them thousands.
   private final Line punctual = new Line(32, 4);
   private final Line behind = new Line(4, 32);
-  private final Map<String, Long> alarmedNanos = new HashMap<>(0);
+  private final Map<String, Throttle> alarms = new HashMap<>(0);
   private final Map<Integer, OverdueCounts> setbacks = new HashMap<>(0);
   private final Set<Integer> paused = new HashSet<>(0);
   private @Nullable Timer timer;
@@ -159,11 +158,6 @@ public final class DueQueue {
   }
 
   private boolean mayRaise(String alarm) {
-    Long last = alarmedNanos.get(alarm);
-    if (last != null && env.nanos() - last < ALARM_GAP_NANOS) {
-      return false;
-    }
-    alarmedNanos.put(alarm, env.nanos());
-    return true;
+    return alarms.computeIfAbsent(alarm, unused -> Throttle.ofAlarms()).lets(env.nanos());
   }
 }

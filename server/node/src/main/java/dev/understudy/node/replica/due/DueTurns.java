@@ -10,7 +10,7 @@ import java.util.ArrayDeque;
  */
 public final class DueTurns {
   /** A queue that callers hardly notice, and that keeps a worker going until the next look. */
-  static final long SHORT_QUEUE_NANOS = 4_000_000;
+  public static final long SHORT_QUEUE_NANOS = 4_000_000;
 
   /** Each turn may log so many, however long the queue is. */
   static final int LEAST_COMMANDS = 4;
@@ -32,6 +32,7 @@ public final class DueTurns {
   /** When a turn is due however long the queue is. */
   private long owedFromNanos;
 
+  private long lastTurnNanos = Long.MIN_VALUE;
   private boolean isLookDue;
 
   private record Turn(PrimaryTerm lead, Runnable work) {}
@@ -39,6 +40,10 @@ public final class DueTurns {
   public DueTurns(Environment env) {
     this.env = env;
     owedFromNanos = env.nanos();
+  }
+
+  public boolean hasGivenOneSince(long nanos) {
+    return lastTurnNanos >= nanos;
   }
 
   void add(PrimaryTerm primaryTerm, Runnable work) {
@@ -62,6 +67,7 @@ public final class DueTurns {
     long now = env.nanos();
     while (!waiting.isEmpty() && (waiting.element().lead.hasRoom() || now >= owedFromNanos)) {
       Turn turn = waiting.remove();
+      lastTurnNanos = now;
       long restNanos = Math.min(LONGEST_REST_NANOS, SHARE * turn.lead.nanosOf(turn.work));
       owedFromNanos = Math.min(now, Math.max(owedFromNanos, now - CREDIT_NANOS)) + restNanos;
     }

@@ -21,12 +21,16 @@ public final class CallWaits {
     calls++;
   }
 
-  /** The mean since the last call. Without any, it holds until the next could have ended. */
-  public long takeMeanNanos(long now) {
-    if (calls > 0) {
+  /**
+   * The mean since the last call. Without any, it holds until the next could have ended.
+   *
+   * @param leadsAny if not, no next will come, and the last ones may have outlasted a long absence
+   */
+  public long takeMeanNanos(boolean leadsAny, long now) {
+    if (calls > 0 && leadsAny) {
       meanNanos = Math.max(0, sumNanos / calls);
       takenNanos = now;
-    } else if (now - takenNanos > 2 * meanNanos) {
+    } else if (!leadsAny || now - takenNanos > 2 * meanNanos) {
       meanNanos = 0;
     }
     sumNanos = 0;

@@ -4,6 +4,7 @@ import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.replica.protocol.Primary;
 import dev.understudy.node.replica.protocol.PrimaryPartitions;
 import dev.understudy.node.replica.protocol.Replica;
+import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.operations.Span;
 
@@ -12,8 +13,6 @@ import dev.understudy.protocol.operations.Span;
  * on without a member, and the managers and the timeline hear of it.
  */
 public final class CommitWait {
-  /** A write that an earlier term turned away unlogged is back by then, if anyone still waits. */
-  private static final long RESEND_NANOS = 3_000_000_000L;
 
   /** P4 has room for a successor that does not know of a shorter wait. */
   private static final long LONG_WAIT_NANOS = 1_000_000_000L;
@@ -58,7 +57,7 @@ public final class CommitWait {
         && endedTerm >= replica.log.termAt(primary.firstIndex() - 1)
         && endedTerm >= replica.config().forcedAt()
         && askedNanos != 0
-        && askedNanos - openedNanos < RESEND_NANOS
+        && askedNanos - openedNanos < CallMessage.RESEND_NANOS
         && waitedNanos > nanos()) {
       replica.writeWaitsSinceNanos = parts.env().nanos() - waitedNanos;
     }
@@ -116,7 +115,8 @@ public final class CommitWait {
         && primary.isLeading()
         && !isCommitAwaited()) {
       askedNanos = 0;
-      if (parts.clock().turnNanos() - openedNanos >= RESEND_NANOS) {
+      // A write that an earlier term turned away unlogged is back by then, if anyone still waits.
+      if (parts.clock().turnNanos() - openedNanos >= CallMessage.RESEND_NANOS) {
         replica.writeWaitsSinceNanos = 0;
       }
     }

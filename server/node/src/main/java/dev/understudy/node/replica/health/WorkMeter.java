@@ -17,6 +17,7 @@ public final class WorkMeter {
   private static final double NEARLY_ALL = 0.8;
 
   public final CallWaits waits = new CallWaits();
+  public final WriteAges ages = new WriteAges();
 
   private final NodeClock clock;
   private final Sum all = new Sum();
@@ -25,10 +26,16 @@ public final class WorkMeter {
   /** Work that counts for less as it ages. */
   public static final class Sum {
     private long nanos;
+
+    /** The time of its long calls, including what has not been counted. */
+    private long timedNanos;
+
     private long period;
 
     private long in(long newPeriod) {
-      nanos >>= Math.min(Long.SIZE - 1, newPeriod - period);
+      long halvings = Math.min(Long.SIZE - 1, newPeriod - period);
+      nanos >>= halvings;
+      timedNanos >>= halvings;
       period = newPeriod;
       return nanos;
     }
@@ -42,13 +49,23 @@ public final class WorkMeter {
     add(primary, CALL_NANOS);
   }
 
+  /**
+   * Any call is long if the machine stops during it. So one counts only as far as its partition has
+   * lately had others.
+   */
+  public void onLongCall(Primary primary, long nanos) {
+    primary.work.in(clock.turnNanos() / PERIOD_NANOS);
+    add(primary, Math.min(nanos, primary.work.timedNanos));
+    primary.work.timedNanos += nanos;
+  }
+
   /** Whether one primary has nearly all the work. Its queue is its own, wherever it is led. */
   public boolean isDominated() {
     long period = clock.turnNanos() / PERIOD_NANOS;
     return (double) heaviest.in(period) > NEARLY_ALL * (double) all.in(period);
   }
 
-  public void add(Primary primary, long nanos) {
+  private void add(Primary primary, long nanos) {
     long period = clock.turnNanos() / PERIOD_NANOS;
     primary.work.nanos = primary.work.in(period) + nanos;
     all.nanos = all.in(period) + nanos;

@@ -103,7 +103,7 @@ public final class EndedLogs {
       ended.remove(number);
       node.divergences.onDiverged(number, false);
       node.parts.state().regrouper().forget(number);
-      logs.remove(number);
+      logs.removeForGood(number);
     } else if (owner == null || node.givenUp.mayDestroyEnded(number, owner)) {
       log.uncacheThrough(log.lastIndex());
       log.checkpointed(log.lastIndex());

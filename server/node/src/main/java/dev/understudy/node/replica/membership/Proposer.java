@@ -364,9 +364,18 @@ public final class Proposer {
     // Nor is anything of a stream, whose next proposal may be urgent.
     if (!admits && config.stream() == null && outstanding.isRoutineFor(config)) {
       replica.node.parts.managers().proposeAtLeisure(outstanding);
+    } else if (config.stream() != null && omitsUnadvised(members)) {
+      replica.node.parts.managers().proposeLeavingOut(outstanding);
     } else {
       replica.node.parts.managers().propose(outstanding);
     }
+  }
+
+  private boolean omitsUnadvised(List<Member> members) {
+    Config config = replica.config();
+    return config.members().stream()
+        .map(Member::node)
+        .anyMatch(node -> Member.on(node, members) == null && !config.dismissed().contains(node));
   }
 
   /** Asks to be rid of whoever holds the partition up. */

@@ -24,11 +24,11 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's copy of one partition, and whichever role the configuration gives it. */
 public final class Replica extends Warmable {
-  /** How many of the first parts an ack needs: the primary and a usual set of followers. */
-  static final int PARTS_FOR_AN_ACK = 5;
+  /** How many of the first parts an ack needs: the primary, its syncs and the usual followers. */
+  static final int PARTS_FOR_AN_ACK = 7;
 
   /** The same for appending, in either role. */
-  static final int PARTS_FOR_APPENDING = 10;
+  static final int PARTS_FOR_APPENDING = 12;
 
   public final ReplicaHost node;
   public final int partition;
@@ -79,6 +79,7 @@ public final class Replica extends Warmable {
   protected void listParts(List<Object> found) {
     found.add(role);
     if (role instanceof Primary primary) {
+      primary.syncs.listParts(found);
       primary.followers.listParts(found);
       primary.partitions.listPartsForAppending(found);
     }
@@ -104,6 +105,9 @@ public final class Replica extends Warmable {
 
   /** The same for all that a sync usually needs. */
   int warmRole() {
+    if (role instanceof Primary primary) {
+      return partition + primary.syncs.warm();
+    }
     return partition + (role instanceof Backup backup ? backup.warmEnd() : 0);
   }
 
@@ -139,7 +143,7 @@ public final class Replica extends Warmable {
     retaining = true;
     log.retainAfter(log.baseIndex());
     onConfigured(true);
-    if (!member && isIntact() && primary() == null) {
+    if (!member && isIntact() && primary() == null && hasRoomToReplay()) {
       // A former would otherwise begin its replay only once its primary sends it what it has
       // missed.
       restartAt(keptIndex());
@@ -148,6 +152,11 @@ public final class Replica extends Warmable {
       // A stream gives no copy until it has replayed this far, and a commit may depend on one.
       applyCommitted();
     }
+  }
+
+  /** A former that has none may need all that is free, for copies that are smaller than its own. */
+  private boolean hasRoomToReplay() {
+    return node.parts.state().space().hasRoomToLearn(node.parts.log().sizeBytes());
   }
 
   /** Moves to a later configuration. */

@@ -2,6 +2,7 @@ package dev.understudy.node.replica.protocol;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -21,6 +22,15 @@ public final class SyncTimes {
 
   /** A node has synced an entry at that time, or has ceased to be a member without doing so. */
   public record Sync(int node, long nanos, boolean wasDropped) {}
+
+  void listParts(List<Object> found) {
+    Collections.addAll(found, this, records);
+  }
+
+  /** Reads what a sync will use into the processor's cache. The caller must keep the sum. */
+  int warm() {
+    return end == records.length ? 0 : (int) records[end];
+  }
 
   void onSynced(int node, long throughIndex, long commitIndex, long nanos) {
     if (forgottenThrough != commitIndex) {

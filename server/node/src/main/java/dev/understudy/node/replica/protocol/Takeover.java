@@ -65,8 +65,10 @@ final class Takeover {
 
   /** Takes the next step. */
   Outcome advance() {
-    if (yields
-        || !replica.hasState()
+    if (yields) {
+      // To name nobody would tell the managers that this copy can never take over.
+      return new Outcome.Stuck(unheard());
+    } else if (!replica.hasState()
         || (replica.isMember() && log.isDamaged())
         || replica.node.divergences.holdsForgottenHistory(replica.config())) {
       return new Outcome.Stuck(List.of());
@@ -222,14 +224,19 @@ final class Takeover {
     return former == null || former.isLost();
   }
 
-  /** The time limit only lets the managers try another node. */
-  private Outcome awaitHolders() {
+  private List<Member> unheard() {
     List<Member> unheard = new ArrayList<>();
     for (Follower follower : primary.followers) {
       if (!isAtHand(follower)) {
         unheard.add(follower.member);
       }
     }
+    return unheard;
+  }
+
+  /** The time limit only lets the managers try another node. */
+  private Outcome awaitHolders() {
+    List<Member> unheard = unheard();
     long awake = replica.node.parts.clock().awakeNanos();
     lackingSince = Math.min(lackingSince, awake);
     boolean patient =

@@ -34,7 +34,9 @@ public final class BlockCache {
   /** In the place of a file's number. */
   private static final long NOTES = -1;
 
-  private static final int BYTES_FOR_A_SLOT = 512;
+  /** About the least that a group's known rows take. With too few slots they push out blocks. */
+  private static final int BYTES_FOR_A_SLOT = 128;
+
   private static final int WAYS = 4;
 
   /** An entry starts with its file's number, its offset there and its length. */

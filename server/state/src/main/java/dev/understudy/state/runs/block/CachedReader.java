@@ -66,14 +66,14 @@ public final class CachedReader implements BlockSource {
     public final BlockingReads reads;
     public final BlockCache cache;
     public final RowCache rows;
-    private final Sightings sightings;
+    private final UncachedReads sightings;
     private final ArrayDeque<CachedReader> free = new ArrayDeque<>();
 
     public Pool(BlockingReads reads, long cacheBytes) {
       this.reads = reads;
       cache = new BlockCache(cacheBytes);
       rows = new RowCache(cache);
-      sightings = new Sightings(cache.capacity / BYTES_FOR_A_SIGHTING);
+      sightings = new UncachedReads(cache.capacity / BYTES_FOR_A_SIGHTING);
     }
 
     public synchronized CachedReader take(boolean waits) {

@@ -66,13 +66,6 @@ public final class TreeCursor extends LayerCursor {
     enterChild(place);
   }
 
-  /** Opens children until an item of another kind is reached. */
-  public void openAll() {
-    while (valid && kind == CHILD) {
-      enterChild(null);
-    }
-  }
-
   private void enterChild(@Nullable KeyBound from) {
     Block child = run.child(this, source);
     above = new Above(block, index, above);

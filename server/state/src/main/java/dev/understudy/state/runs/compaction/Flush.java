@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes one run out of frozen memtables of a shard. */
 public final class Flush extends Rewrite {
-  /** A memtable of up to this size stays in a core's cache while it is walked in order. */
-  private static final int CACHED_BYTES = 256 << 10;
+  /** A memtable of up to this size stays in the processor's caches while it is walked in order. */
+  private static final int CACHED_BYTES = 4 << 20;
 
   /** It is set once it has ended. */
   public @Nullable Run made;

@@ -1,5 +1,6 @@
 package dev.understudy.state.runs.compaction;
 
+import dev.understudy.env.Disk;
 import dev.understudy.env.Disk.Lane;
 import dev.understudy.env.Environment;
 import dev.understudy.state.runs.RunEngine;
@@ -19,7 +20,6 @@ public final class Flusher {
   /** Checkpoints are asked for in bursts, and should share a file. */
   private static final long GATHERING_NANOS = 10_000_000;
 
-  private static final long RETRY_NANOS = 1_000_000_000;
   private static final long USUAL_BYTES = 20 << 20;
 
   private final RunEngine engine;
@@ -60,7 +60,11 @@ public final class Flusher {
     waiting.values().removeIf(List::isEmpty);
     List<Flush> flushes = new ArrayList<>();
     long allBytes = 0;
+    long fileBytes = engine.spaceReclaimer.sharedFileBytes();
     for (var each : waiting.entrySet()) {
+      if (allBytes >= fileBytes) {
+        break;
+      }
       Shard shard = each.getKey();
       long bytes = each.getValue().stream().mapToLong(FrozenMemtable::bytes).sum();
       boolean isLowest = shard.runs().isEmpty();
@@ -71,7 +75,13 @@ public final class Flusher {
     if (flushes.isEmpty()) {
       onEnded(flushes, null);
     } else {
-      isAtEase = allBytes <= USUAL_BYTES;
+      boolean takesAll = flushes.size() == waiting.size();
+      if (!takesAll) {
+        // The others come first next time.
+        flushes.forEach(
+            flush -> waiting.put(flush.shard, Objects.requireNonNull(waiting.remove(flush.shard))));
+      }
+      isAtEase = takesAll && allBytes <= USUAL_BYTES;
       rewriteWriter.write(flushes, failure -> onEnded(flushes, failure));
     }
   }
@@ -80,7 +90,7 @@ public final class Flusher {
     due = false;
     engine.writeFailures.onWritten(this, failure);
     if (failure != null) {
-      startAfter(RETRY_NANOS);
+      startAfter(Disk.RETRY_NANOS);
       return;
     }
     for (Flush flush : flushes) {

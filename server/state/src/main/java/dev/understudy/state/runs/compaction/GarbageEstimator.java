@@ -20,6 +20,9 @@ public final class GarbageEstimator {
   /** It rests so many times as long as it has read. */
   private static final int REST_FACTOR = 9;
 
+  /** With space to spare it adds this, as under load it would never run out of work. */
+  private static final int LEISURE_FACTOR = 90;
+
   private static final long LEAST_BYTES = 64 << 10;
 
   private final RunEngine engine;
@@ -78,8 +81,15 @@ public final class GarbageEstimator {
         new GarbageEstimate(runs, env.disk().blockingReads())::make,
         made -> {
           onMade(shard, made);
-          env.schedule(REST_FACTOR * (env.nanos() - startNanos), this::appraiseNext);
+          env.schedule(restAfter(env.nanos() - startNanos), this::appraiseNext);
         });
+  }
+
+  /** The disk may become short of space during a rest, so its leisure is bounded. */
+  private long restAfter(long tookNanos) {
+    boolean isHurried = engine.spaceReclaimer.conditions().isShortOfSpace();
+    long leisureNanos = isHurried ? 0 : Math.min(GATHERING_NANOS, LEISURE_FACTOR * tookNanos);
+    return REST_FACTOR * tookNanos + leisureNanos;
   }
 
   private void onMade(Shard shard, GarbageEstimate made) {

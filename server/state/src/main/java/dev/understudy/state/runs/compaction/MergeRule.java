@@ -116,8 +116,11 @@ public final class MergeRule {
   public static long pieceBytes(long storeBytes, long freeBytes, boolean mayBeTiny) {
     long usual =
         Math.max(mayBeTiny ? TINY_PIECE_BYTES : LEAST_PIECE_BYTES, storeBytes / PIECE_SHARE);
-    long cramped = Math.max(LEAST_CRAMPED_PIECE_BYTES, freeBytes / FREE_SHARE);
-    return Math.min(MOST_PIECE_BYTES, Math.min(usual, cramped));
+    return Math.min(MOST_PIECE_BYTES, Math.min(usual, crampedPieceBytes(freeBytes)));
+  }
+
+  static long crampedPieceBytes(long freeBytes) {
+    return Math.max(LEAST_CRAMPED_PIECE_BYTES, freeBytes / FREE_SHARE);
   }
 
   public static boolean isSmall(long bytes, long pieceBytes) {

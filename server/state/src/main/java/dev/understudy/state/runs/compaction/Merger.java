@@ -26,7 +26,6 @@ public final class Merger {
   private static final long[] CLASS_BYTES = {Long.MAX_VALUE, 4L << 30, 256 << 20, 16 << 20, 0};
 
   private static final long SHARED_FILE_BYTES = 32 << 20;
-  private static final int FREE_SHARE = 8;
   private static final long GATHERING_NANOS = 100_000_000;
   private static final long NO_ROOM_NANOS = 500_000_000;
   private static final long RETRY_NANOS = 5_000_000_000L;
@@ -107,8 +106,7 @@ public final class Merger {
       List<Merge.Step> steps = new ArrayList<>();
       dropEnded();
       // Its last merge may take half of what is free on top of this.
-      long sharedBytes =
-          Math.min(SHARED_FILE_BYTES, 1 + engine.spaceReclaimer.freeBytes() / FREE_SHARE);
+      long sharedBytes = Math.min(SHARED_FILE_BYTES, engine.spaceReclaimer.sharedFileBytes());
       if (sharesFiles() && engine.spaceReclaimer.conditions().isShortOfSpace()) {
         orderByFile();
       }

@@ -131,6 +131,15 @@ public final class SpaceReclaimer {
     return space == null ? Long.MAX_VALUE : Math.max(0, space.freeBytes() - unseenBytes);
   }
 
+  /**
+   * A file of this size takes no further shard's run. What replaces a run frees nothing until the
+   * others have left too, so a row of merges could otherwise use up the disk. It is more than a
+   * small file has, or those would be joined again and again.
+   */
+  long sharedFileBytes() {
+    return 2 * MergeRule.crampedPieceBytes(freeBytes()) / SMALL_FILE_SHARE;
+  }
+
   public void onWritten(long bytes) {
     unseenBytes += bytes;
   }

@@ -2,6 +2,7 @@ package dev.understudy.state.runs.file;
 
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.state.copy.Copies;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * are in the store's list, so a copy resumes after a restart too. It is for the loop.
  */
 public final class ArrivedPieces {
-  /** One that no copy uses is kept for this long. */
-  private static final long ORPHAN_NANOS = 300_000_000_000L;
 
   /** So many bytes of names fit in a frame. */
   private static final int MOST_NAME_BYTES = 1 << 20;
@@ -90,7 +89,7 @@ public final class ArrivedPieces {
     if (byName.values().stream().anyMatch(kept -> kept.user == user)) {
       Unused wait = new Unused(env.nanos());
       byName.replaceAll((name, kept) -> kept.user == user ? new Kept(kept.piece, wait) : kept);
-      env.schedule(ORPHAN_NANOS, () -> drop(kept -> kept.user == wait));
+      env.schedule(Copies.ORPHAN_NANOS, () -> drop(kept -> kept.user == wait));
     }
   }
 

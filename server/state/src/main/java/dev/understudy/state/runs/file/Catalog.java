@@ -58,6 +58,10 @@ public final class Catalog {
   private int unsavedErasures;
 
   private boolean saving;
+
+  /** Those who wait for the manifest that is being saved. */
+  private List<Completion> served = new ArrayList<>();
+
   private final ListPace pace = new ListPace();
   private @Nullable Timer rest;
 
@@ -128,6 +132,8 @@ public final class Catalog {
   void whenItExists(Completion done) {
     if (exists) {
       done.onComplete(null);
+    } else if (saving) {
+      served.add(done);
     } else {
       changed = true;
       sync(done);
@@ -214,7 +220,9 @@ public final class Catalog {
     onChanged();
   }
 
-  /** A manifest takes three syncs, so nobody waits for one that only has flushes and merges. */
+  /**
+   * A manifest takes two syncs in a row, so nobody waits for one that only has flushes and merges.
+   */
   public void syncErasures(Completion done) {
     if (unsavedErasures > 0) {
       sync(done);
@@ -319,9 +327,11 @@ public final class Catalog {
 
   /** Makes every change so far durable, without delay. */
   public void sync(Completion done) {
-    if (changed || saving) {
+    if (changed) {
       waiting.add(done);
       onChanged();
+    } else if (saving) {
+      served.add(done);
     } else {
       done.onComplete(null);
     }
@@ -356,12 +366,12 @@ public final class Catalog {
     saving = true;
     changed = false;
     List<Runnable> durable = onceDurable;
-    List<Completion> served = waiting;
+    served = waiting;
     onceDurable = new ArrayList<>();
     waiting = new ArrayList<>();
     env.offloadBulk(
         manifest()::encode,
-        bytes -> replace(bytes, failure -> onSaved(durable, served, bytes.length, failure)));
+        bytes -> replace(bytes, failure -> onSaved(durable, bytes.length, failure)));
   }
 
   /** Of a stream's state and its copy, only the later is in it, so that a start cannot mix them. */
@@ -386,24 +396,27 @@ public final class Catalog {
         hasPieces());
   }
 
-  /** The first sync of the directory is for new files of runs, whose names must not come later. */
+  /**
+   * The first sync of the directory is for new files of runs, whose names must not come later. It
+   * needs nothing of the draft, so the two overlap.
+   */
   private void replace(byte[] bytes, Completion done) {
     Disk disk = env.disk();
     Runnable syncName = () -> disk.syncDirectory(Lane.MANIFEST, done);
     Runnable rename =
         () -> disk.rename(DRAFT, StoreManifest.NAME, Lane.MANIFEST, orFail(syncName, done));
-    Runnable syncOthers = () -> disk.syncDirectory(Lane.MANIFEST, orFail(rename, done));
+    Completion synced = Completion.afterBoth(orFail(rename, done));
+    disk.syncDirectory(Lane.SIDE, synced);
     Runnable write =
         () -> {
           DiskFile draft = disk.open(DRAFT, Lane.MANIFEST);
-          draft.writeAndSync(0, bytes, bytes.length, orFail(syncOthers, done));
+          draft.writeAndSync(0, bytes, bytes.length, synced);
           draft.close();
         };
-    disk.delete(DRAFT, Lane.MANIFEST, orFail(write, done));
+    disk.delete(DRAFT, Lane.MANIFEST, orFail(write, synced));
   }
 
-  private void onSaved(
-      List<Runnable> durable, List<Completion> served, int bytes, @Nullable IOException failure) {
+  private void onSaved(List<Runnable> durable, int bytes, @Nullable IOException failure) {
     saving = false;
     writeFailures.onWritten(this, failure);
     pace.onSaved(env.nanos(), bytes, failure != null);
@@ -415,6 +428,7 @@ public final class Catalog {
       changed = true;
     }
     served.forEach(done -> done.onComplete(failure));
+    served.clear();
     if (changed) {
       onChanged();
     }

@@ -1,8 +1,9 @@
 package dev.understudy.state.runs.file;
 
+import static dev.understudy.env.Nanos.SECOND;
+
 /** Says when the store's list is replaced if nobody needs that at once. */
 final class ListPace {
-  private static final long SECOND_NANOS = 1_000_000_000;
 
   /** Lists take about a megabyte a second, but none has to wait for more than a second. */
   private static final long GAP_NANOS_PER_BYTE = 1000;
@@ -10,8 +11,8 @@ final class ListPace {
   /** One that is longer than that also waits for so many times its length in runs, for a while. */
   private static final int RUN_BYTES_PER_BYTE = 32;
 
-  private static final long PATIENCE_NANOS = 30 * SECOND_NANOS;
-  private static final long HURRY_NANOS = 5 * SECOND_NANOS;
+  private static final long PATIENCE_NANOS = 30 * SECOND;
+  private static final long HURRY_NANOS = 5 * SECOND;
 
   private long savedNanos;
   private long gapNanos;
@@ -20,8 +21,8 @@ final class ListPace {
 
   void onSaved(long now, int bytes, boolean hasFailed) {
     savedNanos = now;
-    gapNanos = hasFailed ? SECOND_NANOS : Math.min(SECOND_NANOS, GAP_NANOS_PER_BYTE * bytes);
-    awaitedBytes = hasFailed || gapNanos < SECOND_NANOS ? 0 : (long) RUN_BYTES_PER_BYTE * bytes;
+    gapNanos = hasFailed ? SECOND : Math.min(SECOND, GAP_NANOS_PER_BYTE * bytes);
+    awaitedBytes = hasFailed || gapNanos < SECOND ? 0 : (long) RUN_BYTES_PER_BYTE * bytes;
   }
 
   void onWritten(long runBytes) {
@@ -39,6 +40,6 @@ final class ListPace {
     }
     boolean waits =
         awaitedBytes > 0 && now >= hurriedUntilNanos && now < savedNanos + PATIENCE_NANOS;
-    return waits ? SECOND_NANOS : 0;
+    return waits ? SECOND : 0;
   }
 }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Tiers that lie on one another, newest first. It never changes, so any thread may read it. */
@@ -99,6 +100,14 @@ public final class RunList {
                 own.computeIfAbsent(piece.run(), Run::unmarked), piece.range(), piece.bytes());
     return new RunList(
         tiers.stream().map(tier -> new Tier(tier.pieces.stream().map(take).toList())).toList());
+  }
+
+  public RunList without(Predicate<Run> gone) {
+    return new RunList(
+        tiers.stream()
+            .map(tier -> tier.pieces.stream().filter(piece -> !gone.test(piece.run())).toList())
+            .map(Tier::new)
+            .toList());
   }
 
   public RunList without(KeyRange gone, Tier.Ruler ruler) {

@@ -28,8 +28,7 @@ final class HoleSearch {
   private final ArrayDeque<Piece> pieces;
   private final ArrayDeque<Child> unread = new ArrayDeque<>();
   private final List<Hole> found = new ArrayList<>();
-
-  private boolean isHopeless;
+  private final List<Run> rootless = new ArrayList<>();
 
   private record Child(
       Piece piece, BlockSource source, long offset, int length, int plainLength, Hole keys) {}
@@ -41,7 +40,7 @@ final class HoleSearch {
 
   /** Returns whether it has ended. */
   boolean step() {
-    for (int left = STEP_BYTES; left > 0 && !isHopeless; ) {
+    for (int left = STEP_BYTES; left > 0 && !isHopeless(); ) {
       if (!unread.isEmpty()) {
         left -= unread.element().length;
         read(unread.pop());
@@ -51,12 +50,21 @@ final class HoleSearch {
         return true;
       }
     }
-    return isHopeless;
+    return isHopeless();
   }
 
-  /** Null if there are too many, or a root is lost, which may have had any key. */
+  private boolean isHopeless() {
+    return found.size() > MOST_HOLES;
+  }
+
+  /** Null if there are too many. */
   @Nullable Holes result() {
-    return isHopeless ? null : new Holes(found);
+    return isHopeless() ? null : new Holes(found);
+  }
+
+  /** Whether nothing of that run can be reached. Each of its pieces is then one hole. */
+  boolean hasLostRoot(Run run) {
+    return rootless.contains(run);
   }
 
   private void readRoot(Piece piece) {
@@ -64,7 +72,8 @@ final class HoleSearch {
     try {
       listChildren(piece, source, piece.run().root(source), null);
     } catch (BadRead lost) {
-      isHopeless = true;
+      rootless.add(piece.run());
+      found.add(new Hole(Span.of(piece.range().from(), piece.range().to()), null));
     }
   }
 
@@ -77,8 +86,6 @@ final class HoleSearch {
           child.keys.rows() == null ? null : child.keys.groups());
     } catch (BadRead lost) {
       found.add(child.keys);
-
-      isHopeless = found.size() > MOST_HOLES;
     }
   }
 

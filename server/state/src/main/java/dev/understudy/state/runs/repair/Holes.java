@@ -23,7 +23,11 @@ public record Holes(List<Hole> all) {
   /** From one {@link KeyBound} to another. */
   record Span(byte[] low, boolean afterLow, byte[] high, boolean afterHigh) {
     static Span of(Item item) {
-      return new Span(item.low.key(), item.low.after, item.high.key(), item.high.after);
+      return of(item.low, item.high);
+    }
+
+    static Span of(KeyBound from, KeyBound to) {
+      return new Span(from.key(), from.after, to.key(), to.after);
     }
 
     KeyRange range() {
@@ -33,9 +37,7 @@ public record Holes(List<Hole> all) {
     }
 
     private Span map(UnaryOperator<KeyBound> change) {
-      KeyBound from = change.apply(range().from());
-      KeyBound to = change.apply(range().to());
-      return new Span(from.key(), from.after, to.key(), to.after);
+      return of(change.apply(range().from()), change.apply(range().to()));
     }
 
     private boolean covers(Item item) {

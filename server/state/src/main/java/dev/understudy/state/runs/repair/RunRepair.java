@@ -43,6 +43,7 @@ public final class RunRepair implements Snapshots {
   private final Environment env;
   private final Shard shard;
   private final RunList runs;
+  private final HoleSearch search;
   private final Copies copies;
   private @Nullable Loss loss;
   private @Nullable Patch patch;
@@ -63,22 +64,23 @@ public final class RunRepair implements Snapshots {
     this.shard = shard;
     runs = new RunList(tiers);
     env = engine.host.env();
+    search = new HoleSearch(runs, env.disk().blockingReads());
     copies = fetcher.apply(this);
   }
 
   public void start() {
     engine.catalog.hold(runs);
     isAtWork = true;
-    search(new HoleSearch(runs, env.disk().blockingReads()));
+    search();
     look();
   }
 
-  private void search(HoleSearch search) {
+  private void search() {
     env.offloadRead(
         search::step,
         hasEnded -> {
           if (!hasEnded && isWanted()) {
-            search(search);
+            search();
             return;
           }
           isAtWork = false;
@@ -180,12 +182,14 @@ public final class RunRepair implements Snapshots {
         && runs.tiers.stream().noneMatch(tier -> tier.hasAny(run -> run.isMerging))) {
       KeyRange range = shard.stored().around(lost.state.partition);
       Run rows = fetched.rows.pieces.get(0).run();
-      // Only the newest ids count, and others may be damaged.
-      Run withIds = runs.withIds() == shard.runs().withIds() ? runs.withIds() : rows;
+      RunList readable = runs.without(search::hasLostRoot);
+      // Only the newest ids count, and others may be damaged. If those went with their root, the
+      // patch is of the same position.
+      Run withIds = readable.withIds() == shard.runs().withIds() ? readable.withIds() : rows;
       PieceRewrite rewrite =
           new PieceRewrite(
                   shard,
-                  runs.under(fetched.rows),
+                  readable.under(fetched.rows),
                   range,
                   Long.MAX_VALUE,
                   RunBuilder.Style.PLAIN_LOWEST,
