@@ -15,7 +15,7 @@ public interface Environment {
    * The highest feature level that this build has. A release raises it if it can send or store
    * anything that the one before would misread or must not ignore.
    */
-  int BUILD_LEVEL = 3;
+  int BUILD_LEVEL = 4;
 
   /** Monotonic time in nanoseconds, read afresh on each call. It is always positive. */
   long nanos();

@@ -14,8 +14,11 @@ public record Levels(int enabled, int built) {
   /** That of release 0.6. */
   public static final int SECOND = 2;
 
-  /** docs/formats.md lists what waits for it. */
+  /** That of release 0.7. */
   public static final int THIRD = 3;
+
+  /** docs/formats.md lists what waits for it. */
+  public static final int FOURTH = 4;
 
   /** Is in every reason for which a build is refused. */
   public static final String TOO_OLD = " runs a build of feature level ";

@@ -3,7 +3,6 @@ package dev.understudy.state.engine;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Role;
-import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.Service;
 import dev.understudy.service.Versions;
 import dev.understudy.service.schema.CodeHistory;
@@ -47,7 +46,7 @@ public record Host(
 
     /** The enabled feature level. It is asked on any thread. */
     default int level() {
-      return Levels.THIRD;
+      return Environment.BUILD_LEVEL;
     }
 
     /** Request ids take so much more, or less. It is called on any thread. */
