@@ -103,12 +103,15 @@ final class TakenWrite extends RunningEntry implements PartitionState.Answer {
       settle(completed, index);
       writes.onRan(completed);
     } else {
-      writes.awaitingCarrier.add(this);
+      writes.awaitingCarrier.put(index, this);
       writes.onCompleted(completed);
     }
   }
 
   void settle(Entry own, long answerIndex) {
+    if (own.index() != index) {
+      throw new IllegalStateException("write " + index + " got the outcome of " + own.index());
+    }
     Effect effect = Objects.requireNonNull(own.effect());
     status = effect.status();
     result = effect.result();

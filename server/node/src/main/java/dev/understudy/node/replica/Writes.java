@@ -76,8 +76,8 @@ public final class Writes {
   private long timedNanos;
   private long sampledNanos;
 
-  /** Writes that have run, and whose outcome the entry that carries them will bring. */
-  final ArrayDeque<TakenWrite> awaitingCarrier = new ArrayDeque<>(0);
+  /** Writes that have run, and whose outcome the entry that carries them will bring, by index. */
+  final Map<Long, TakenWrite> awaitingCarrier = new HashMap<>(0);
 
   /** The version of a heap service's code to which the state has been asked to pass. */
   private long askedVersion = Versions.UNNAMED;
@@ -435,11 +435,17 @@ public final class Writes {
   /** Takes an entry that was not numbered for a caller, or has no write of its own. */
   void onCompleted(Entry entry) {
     for (Entry each : entry.writes()) {
-      if (SystemCommand.isIn(Objects.requireNonNull(each.write()))) {
+      TakenWrite taken = awaitingCarrier.remove(each.index());
+      if (taken != null) {
+        taken.settle(each, entry.index());
+      } else if (SystemCommand.isIn(Objects.requireNonNull(each.write()))) {
         onSystemOutcome(each, entry.index());
       } else {
-        awaitingCarrier.remove().settle(each, entry.index());
+        throw new IllegalStateException("no caller awaits write " + each.index());
       }
+    }
+    if (!entry.carried().isEmpty() && !awaitingCarrier.isEmpty()) {
+      throw new IllegalStateException("entry " + entry.index() + " leaves a write uncarried");
     }
     onRan(entry);
     led.watch();

@@ -187,7 +187,13 @@ final class SharedSaves {
     needsTurn = stateBytes > LARGE_STATE_BYTES;
     groupSize = Math.min(2 * groupSize, MOST_WRITES);
     for (int i = 0; i < entries.size() && !waiting.isEmpty(); i++) {
-      removeOldest().then.accept(entries.get(i));
+      Waiting oldest = removeOldest();
+      Entry entry = entries.get(i);
+      if (entry.index() != oldest.draft.index()) {
+        throw new IllegalStateException(
+            "entry " + entry.index() + " was completed in place of " + oldest.draft.index());
+      }
+      oldest.then.accept(entry);
     }
     goOn();
   }
