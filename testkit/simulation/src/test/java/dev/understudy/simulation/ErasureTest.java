@@ -35,6 +35,7 @@ import dev.understudy.service.consumers.SetAsideEvent;
 import dev.understudy.service.events.EventPage;
 import dev.understudy.service.events.EventQuery;
 import dev.understudy.service.events.StoredEvent;
+import dev.understudy.service.rows.SystemGroups;
 import dev.understudy.state.machine.EraseKey;
 import dev.understudy.state.machine.ManageGroup;
 import dev.understudy.state.machine.ReadKey;
@@ -44,6 +45,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -138,7 +140,7 @@ class ErasureTest {
     public void share(String key) {}
   }
 
-  static final class InTables extends Common {
+  static class InTables extends Common {
     private final Store store;
 
     InTables(
@@ -168,6 +170,27 @@ class ErasureTest {
     @Override
     public void share(String key) {
       store.rows("everybody").put(key.getBytes(UTF_8), new byte[0]);
+    }
+  }
+
+  /** The next version, which tells an added service. */
+  static final class Telling extends InTables {
+    private final Outbox<AddedServiceTest.Sums> sums;
+
+    Telling(
+        Store store,
+        Events<String> events,
+        Timers<Diary> timers,
+        Outbox<Diary> outbox,
+        Clock clock,
+        Outbox<AddedServiceTest.Sums> sums) {
+      super(store, events, timers, outbox, clock);
+      this.sums = sums;
+    }
+
+    @Override
+    public void share(String key) {
+      sums.send(it -> it.add(key, 1));
     }
   }
 
@@ -350,6 +373,30 @@ class ErasureTest {
     giveThePrimaryTo(older);
 
     assertErased(rig.await(rig.send(delayed, "note", "ann", "secret", 1)));
+  }
+
+  @Test
+  void aMessageThatWaitsForAServiceWhichTheNodeDoesNotKnowStays() {
+    begin(InTables.class, false);
+    int older = (rig.primary() + 1) % 3;
+    BoundService several =
+        Services.bind(List.of(Telling.class, AddedServiceTest.Alone.class), Map.of());
+    rig.restart((older + 1) % 3, several);
+    rig.restart((older + 2) % 3, several);
+    giveThePrimaryTo((older + 1) % 3);
+    rig.call("share", "ann");
+    rig.run(2);
+    giveThePrimaryTo(older);
+
+    erase("ann", false);
+
+    rig.restart(older, several);
+    rig.run(70);
+    assertEquals(
+        List.of("Sums"),
+        rowsOf("ann").stream()
+            .map(row -> Objects.requireNonNull(SystemGroups.parse(row.group())).service())
+            .toList());
   }
 
   private void giveThePrimaryTo(int wanted) {

@@ -32,16 +32,25 @@ public final class KeyRows {
   private final SystemRows store;
   private final Schema schema;
   private final List<String> services;
+  private final boolean isOfAll;
   private final String key;
   private final byte[] utf8;
   private long changedBytes;
 
+  /** In all services, even those that the schema lacks. */
   public KeyRows(SystemRows store, Schema schema, String key) {
-    this(store, schema, key, schema.services());
+    this(store, schema, key, schema.services(), true);
   }
 
-  public KeyRows(SystemRows store, Schema schema, String key, List<String> services) {
+  /** Only what is known to be that service's. */
+  public KeyRows(SystemRows store, Schema schema, String key, String service) {
+    this(store, schema, key, List.of(service), false);
+  }
+
+  private KeyRows(
+      SystemRows store, Schema schema, String key, List<String> services, boolean isOfAll) {
     this.services = services;
+    this.isOfAll = isOfAll;
     this.store = store;
     this.schema = schema;
     this.key = key;
@@ -97,12 +106,8 @@ public final class KeyRows {
     return groups;
   }
 
-  private boolean isMeant(String service) {
-    return isOfAll() || services.contains(service);
-  }
-
-  private boolean isOfAll() {
-    return services.size() > schema.addedServices().size();
+  private boolean isMeant(@Nullable String service) {
+    return isOfAll || (service != null && services.contains(service));
   }
 
   /** Shows the rows of one of those from a row on. */
@@ -148,7 +153,7 @@ public final class KeyRows {
         group,
         FIRST,
         (name, timer) -> {
-          if (!isOfAll() && !isMeant(RowServices.ofTimer(schema, name, timer))) {
+          if (!isOfAll && !isMeant(RowServices.ofTimer(schema, name, timer))) {
             return true;
           }
           changedBytes += 2L * (CHANGE_BYTES + group.length + name.length);

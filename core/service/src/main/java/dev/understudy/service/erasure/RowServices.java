@@ -1,5 +1,6 @@
 package dev.understudy.service.erasure;
 
+import dev.understudy.service.call.CallPeek;
 import dev.understudy.service.encoding.ScopedName;
 import dev.understudy.service.encoding.TaggedValue;
 import dev.understudy.service.events.EventRows;
@@ -7,13 +8,17 @@ import dev.understudy.service.rows.KeptMessage;
 import dev.understudy.service.rows.SystemGroups;
 import dev.understudy.service.rows.TimerRow;
 import dev.understudy.service.schema.Schema;
+import org.jspecify.annotations.Nullable;
 
-/** Tells which service a row belongs to. The first one's name is empty. */
+/**
+ * Tells which service a row belongs to. The first one's name is empty, and null stands for one that
+ * the schema does not know.
+ */
 public final class RowServices {
   private RowServices() {}
 
   /** For a row of a key's group, or of one that a service has named. */
-  public static String of(Schema schema, byte[] group, byte[] row, byte[] value) {
+  public static @Nullable String of(Schema schema, byte[] group, byte[] row, byte[] value) {
     SystemGroups.OfKey owner = SystemGroups.parse(group);
     if (owner == null) {
       return ScopedName.decode(group).service();
@@ -29,16 +34,21 @@ public final class RowServices {
   /** Whether such a row is that service's, and not what is left of an erased event. */
   public static boolean isOf(
       String service, Schema schema, byte[] group, byte[] row, byte[] value) {
-    return of(schema, group, row, value).equals(service)
+    return service.equals(of(schema, group, row, value))
         && !(SystemGroups.spaceOf(group) == SystemGroups.Space.EVENTS && EventRows.isBlank(value));
   }
 
   /** A message that is kept among the timers belongs to the service that it calls. */
-  public static String ofTimer(Schema schema, byte[] name, byte[] timer) {
+  public static @Nullable String ofTimer(Schema schema, byte[] name, byte[] timer) {
     if (KeptMessage.of(name) == null) {
       return ScopedName.decode(name).service();
     }
     byte[] call = TimerRow.decode(timer).call();
-    return schema.unknownIn(call) == null ? schema.serviceOf(schema.methodOf(call)) : "";
+    int called = CallPeek.methodOf(call);
+    return schema.methods().stream()
+        .filter(method -> method.id() == called)
+        .map(schema::serviceOf)
+        .findAny()
+        .orElse(null);
   }
 }

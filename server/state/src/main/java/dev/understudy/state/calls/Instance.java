@@ -293,8 +293,7 @@ final class Instance {
         throw call()
             .failWith(new VersionGap("would erase its key, which waits for feature level 3"));
       }
-      KeyRows owned =
-          new KeyRows(store, schema(), new String(key(), StandardCharsets.UTF_8), List.of(name));
+      KeyRows owned = new KeyRows(store, schema(), new String(key(), StandardCharsets.UTF_8), name);
       String objection = owned.objection();
       if (objection != null) {
         throw new Misuse(objection);

@@ -12,6 +12,7 @@ import dev.understudy.service.schema.Signature;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.rows.Changes;
 import dev.understudy.state.rows.GroupTable;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -54,7 +55,7 @@ public final class ServicesApart {
           if (space == SystemGroups.Space.TIMERS && KeptMessage.of(name) == null) {
             touched.add(ScopedName.decode(name).service());
           } else if (space == SystemGroups.Space.EVENTS && row != null && EventRows.isEvent(name)) {
-            touched.add(RowServices.of(schema, group, name, row.toBytes()));
+            touched.add(Objects.requireNonNull(RowServices.of(schema, group, name, row.toBytes())));
           }
         });
     touched.remove(schema.serviceOf(method));
