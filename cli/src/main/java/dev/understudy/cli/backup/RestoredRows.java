@@ -11,6 +11,7 @@ import dev.understudy.state.mail.Marks;
 import dev.understudy.state.owners.Division;
 import dev.understudy.state.owners.Owners;
 import dev.understudy.state.owners.Portion;
+import dev.understudy.state.owners.RowLevels;
 import dev.understudy.state.rows.Changes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -128,6 +129,17 @@ final class RestoredRows {
     }
     idsTaker.accept(ids.encodeIds());
     return cut;
+  }
+
+  /** Reads every row that would be restored, and refuses one that needs a higher feature level. */
+  void requireLevel(int level, List<ArchiveCut> cuts) {
+    new PartitionSweep(partitions)
+        .run(
+            "checking the rows' feature level",
+            atOnce,
+            at ->
+                read(at, cuts, (group, key, value) -> RowLevels.require(level, group, key, value))
+                    .length);
   }
 
   /** Gives the rows of one of the cluster's partitions, and returns its request ids. */

@@ -1,12 +1,12 @@
 package dev.understudy.cli.backup;
 
 import dev.understudy.cli.support.Failure;
+import dev.understudy.env.Environment;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.schema.UpgradeRules;
 import dev.understudy.state.ids.Restoration.Stage;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.RestoreStep.Standing;
-import dev.understudy.state.mail.OutboxTable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -90,20 +90,10 @@ public final class Restorer {
     requireEmpty(partitions.standings(partitions.all()));
     List<ArchiveCut> cuts = rows.check(requestIds::count);
     requestIds.requireRoom(partitions.count / cuts.size());
-    if (partitions.featureLevel < Levels.THIRD && partitions.schema.hasOutbox()) {
-      sweep.run(
-          "checking the messages",
-          atOnce,
-          at -> rows.read(at, cuts, Restorer::refuseBundle).length);
+    if (partitions.featureLevel < Environment.BUILD_LEVEL) {
+      rows.requireLevel(partitions.featureLevel, cuts);
     }
     return cuts;
-  }
-
-  private static void refuseBundle(byte[] group, byte[] key, byte[] value) {
-    if (OutboxTable.isBundle(group, key)) {
-      throw new IllegalArgumentException(
-          "the backup has messages in a form that needs feature level 3, which this cluster has not enabled. Nothing was changed.");
-    }
   }
 
   Report restore(List<ArchiveCut> cuts) {

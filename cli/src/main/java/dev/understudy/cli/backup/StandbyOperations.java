@@ -68,6 +68,7 @@ public final class StandbyOperations {
     if (source.cluster == cluster.cluster) {
       throw new IllegalArgumentException("a cluster cannot follow itself");
     }
+    requireLevel(source.featureLevel);
     boolean isWhole = new Portion(cluster.schema, source.count, cluster.count, 0).isWhole();
     require(new ServiceFit(cluster.schema, false), source.schema.encode());
     StationPoll ofSource = canvassOf(source.address, source.count);
@@ -120,6 +121,16 @@ public final class StandbyOperations {
     }
   }
 
+  /** The source may at any moment write a row that needs its level. */
+  private void requireLevel(int ofSource) {
+    if (cluster.featureLevel < ofSource) {
+      throw new Failure(
+          ("the source has enabled feature level %d, and this cluster only level %d. Upgrade all of"
+                  + " its nodes and managers first. Nothing was changed.")
+              .formatted(ofSource, cluster.featureLevel));
+    }
+  }
+
   private static void require(ServiceFit service, byte[] needed) {
     String objection = service.objectionTo(needed);
     if (objection != null) {
@@ -140,6 +151,16 @@ public final class StandbyOperations {
   }
 
   public void switchOver(PromotionStakes stakes, Path scratch) {
+    OperatorMessage.Reply reply =
+        cluster.await(
+            (then, failed) ->
+                managersAt(stakes.source(), cluster.patience)
+                    .ask(new OperatorMessage.AskStatus(), then));
+    if (!(reply instanceof OperatorMessage.Status status)) {
+      throw new Failure(
+          "in the source, the managers have no leader. Run the command again. If it is lost, use --force.");
+    }
+    requireLevel(status.featureLevel());
     StationPoll source = canvassOf(stakes.source(), stakes.sourcePartitions());
     cluster.await(
         (then, failed) ->

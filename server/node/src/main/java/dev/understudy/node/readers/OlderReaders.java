@@ -3,8 +3,8 @@ package dev.understudy.node.readers;
 import dev.understudy.node.link.NodeParts;
 
 /**
- * Notes standbys and archives that run an older build, and could not read what this one logs at its
- * own level.
+ * Notes standbys and archives that could not take what this build logs at its own level. They run
+ * an older build, or their own cluster has yet to enable that level.
  */
 public final class OlderReaders {
   /** A reader is silent for a while after a failover in either cluster. */
@@ -18,18 +18,18 @@ public final class OlderReaders {
     this.parts = parts;
   }
 
-  void onHeard(int built) {
+  void onHeard(int taken) {
     int before = level();
-    if (built < parts.env().buildLevel() && (before == 0 || built <= before)) {
-      level = built;
+    if (taken < parts.env().buildLevel() && (before == 0 || taken <= before)) {
+      level = taken;
       heardNanos = parts.env().nanos();
-      if (built != before) {
+      if (taken != before) {
         parts.managers().reportSoon();
       }
     }
   }
 
-  /** The lowest level of their builds, or 0 if none has been heard lately. */
+  /** The lowest level that they take, or 0 if none has been heard lately. */
   public int level() {
     return level != 0 && parts.env().nanos() - heardNanos < REMEMBERED_NANOS ? level : 0;
   }

@@ -84,7 +84,10 @@ final class ReaderConnection implements Channel.Handler<LogMessage> {
 
   @Override
   public void onMessage(Channel<LogMessage> from, LogMessage message) {
-    calls.olderReaders.onHeard(buildLevel);
+    calls.olderReaders.onHeard(
+        message instanceof LogMessage.Poll poll && poll.standbyLevel() > 0
+            ? poll.standbyLevel()
+            : buildLevel);
     if (message instanceof LogMessage.Follow follow) {
       lastReader = follow.reader();
     } else if (message instanceof LogMessage.FollowStream follow) {

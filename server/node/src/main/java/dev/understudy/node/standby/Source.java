@@ -45,7 +45,8 @@ final class Source {
     Switchboard switchboard =
         new Switchboard(env, ClusterAddress.idIn(address), parts.log().self());
     memberLocations = new MemberLocations(env, switchboard, Address.parseAll(address));
-    links = new LogLinks(env, switchboard, new OwnClock(parts, comparer));
+    links =
+        new LogLinks(env, switchboard, new OwnClock(parts, comparer), parts.switchboard()::level);
     tail =
         new LogTail(
             env, links, POLL_PAUSE_NANOS, parts.log().cluster() + parts.log().self().node());

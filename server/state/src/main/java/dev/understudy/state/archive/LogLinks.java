@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongFunction;
 
 /** Puts questions to nodes, a few at a time to each, so that their answers cannot pile up. */
@@ -25,6 +26,7 @@ public final class LogLinks {
   private final Environment env;
   private final Switchboard switchboard;
   private final ReaderClock clock;
+  private final IntSupplier standbyLevel;
   private final Map<Address, Link> links = new LinkedHashMap<>();
   private long lastTag;
 
@@ -38,6 +40,13 @@ public final class LogLinks {
 
   /** The clock gives each {@link PollTime#ownMillis}. */
   public LogLinks(Environment env, Switchboard switchboard, ReaderClock clock) {
+    this(env, switchboard, clock, () -> 0);
+  }
+
+  /** For a standby, which tells its source the feature level that it has enabled. */
+  public LogLinks(
+      Environment env, Switchboard switchboard, ReaderClock clock, IntSupplier standbyLevel) {
+    this.standbyLevel = standbyLevel;
     this.clock = clock;
     this.env = env;
     this.switchboard = switchboard;
@@ -111,8 +120,11 @@ public final class LogLinks {
       this.node = node;
       channel = switchboard.connect(node, Hello.Purpose.LOGS, LogMessage.CODEC, this);
       channel.receivePieces();
-      stream =
-          new LogStream(env, clock, then -> ask(node, LogMessage.Poll::new, PATIENCE_NANOS, then));
+      stream = new LogStream(env, clock, then -> ask(node, this::poll, PATIENCE_NANOS, then));
+    }
+
+    private LogMessage poll(long tag) {
+      return new LogMessage.Poll(tag, standbyLevel.getAsInt());
     }
 
     void sendMore() {

@@ -36,8 +36,17 @@ public sealed interface LogMessage {
   record Follow(long tag, int partition, Position after, long reader)
       implements LogMessage, AboutPartition {}
 
-  /** Has the node look at every {@link Follow} that it holds on this connection. */
-  record Poll(long tag) implements LogMessage {}
+  /**
+   * Has the node look at every {@link Follow} that it holds on this connection.
+   *
+   * @param standbyLevel the feature level that the reader's own cluster has enabled. It is 0 for an
+   *     archive, and from earlier releases.
+   */
+  record Poll(long tag, int standbyLevel) implements LogMessage {
+    public Poll(long tag) {
+      this(tag, 0);
+    }
+  }
 
   /**
    * The answer to that. Any other {@link Follow} that is held has every write that was acknowledged

@@ -16,6 +16,7 @@ import dev.understudy.state.machine.Transition;
 import dev.understudy.state.mail.Marks;
 import dev.understudy.state.mail.OutboxTable;
 import dev.understudy.state.owners.Portion;
+import dev.understudy.state.owners.RowLevels;
 import dev.understudy.state.rows.Changes;
 import java.util.List;
 import java.util.Objects;
@@ -28,7 +29,7 @@ public final class MirrorStepBuilder {
       SystemGroups.ofPartition(SystemGroups.Space.MIRRORED_OUTBOX);
 
   private final Portion portion;
-  private final boolean takesTermEnds;
+  private final int level;
   private final Changes changes = new Changes();
   private final Encoder ids = new Encoder(256);
   private boolean countsSetbacks;
@@ -36,7 +37,7 @@ public final class MirrorStepBuilder {
 
   /** Takes the feature level of the standby, which may be below its source's. */
   public MirrorStepBuilder(Portion portion, int level) {
-    takesTermEnds = level >= Levels.SECOND;
+    this.level = level;
     this.portion = portion;
   }
 
@@ -155,14 +156,17 @@ public final class MirrorStepBuilder {
     @Override
     public void put(byte[] key, byte[] value) {
       if (space == SystemGroups.Space.OUTBOX) {
+        RowLevels.require(level, group, key, value);
         changes.put(MIRRORED_OUTBOX, OutboxTable.restoredKey(group, key), value);
       } else if (space == SystemGroups.Space.RECEIVED) {
-        if (takesTermEnds || !Marks.areTermEnds(group, value)) {
+        if (level >= Levels.SECOND || !Marks.areTermEnds(group, value)) {
+          RowLevels.require(level, group, key, value);
           portion
               .marksFor(key)
               .forEach(mark -> changes.put(group, mark, Marks.restoredValue(group, value)));
         }
       } else if (isTaken && portion.takes(group, key)) {
+        RowLevels.require(level, group, key, value);
         changes.put(group, key, value);
       }
     }
