@@ -6,4 +6,4 @@
 
 **Fix.** The gateway knows that objection, and passes it on as a final `REFUSED`. That alone was not enough: in a pipeline, the refusal failed the writes that were chained behind it, and the library sent all again. So each loop remembers such a method, and sends its calls alone. The first pipeline on a loop still loses its connection once. Nodes stay the judges, so a version that removes the mark needs no news.
 
-**Test.** `FailedCommandTest.aCallOfAnInternalMethodGetsItsErrorAndTheConnectionGoesOn`, and the test after it.
+**Since replaced** by [a mark in the schema](internal-call-jams-a-gateway.md), with its tests.

@@ -120,10 +120,11 @@ final class WatchCommand implements Callable<Integer> {
       if (page.isEmpty()) {
         return;
       }
-      page = page.subList(0, (int) Math.min(count, page.size()));
-      printer.print(page);
-      count -= page.size();
-      cursor = page.get(page.size() - 1).cursor();
+      // It ends at the last event that it prints.
+      List<Event<byte[]>> shown = page.stream().filter(Printer::shows).limit(count).toList();
+      printer.print(shown);
+      count -= shown.size();
+      cursor = (count == 0 ? shown.get(shown.size() - 1) : page.get(page.size() - 1)).cursor();
       save(cursor);
     }
   }
@@ -154,8 +155,9 @@ final class WatchCommand implements Callable<Integer> {
       save(cursor.withOldestAs(cluster.outset()));
       while (count > 0) {
         Feed.Batch<byte[]> batch = feed.next(cursor).join();
-        printer.print(batch.events());
-        count = batch.events().isEmpty() ? 0 : count - batch.events().size();
+        List<Event<byte[]>> shown = batch.events().stream().filter(Printer::shows).toList();
+        printer.print(shown);
+        count = batch.events().isEmpty() ? 0 : count - shown.size();
         cursor = batch.cursor();
         save(cursor);
       }
@@ -181,14 +183,15 @@ final class WatchCommand implements Callable<Integer> {
       type = EventType.of(cluster.schema());
     }
 
+    static boolean shows(Event<byte[]> event) {
+      return !TaggedValue.decode(event.value()).isErased();
+    }
+
     /** The cursor must not pass what nobody has taken. */
     void print(List<Event<byte[]>> events) throws IOException {
       ByteArrayOutputStream lines = new ByteArrayOutputStream();
       for (Event<byte[]> event : events) {
         TaggedValue tagged = TaggedValue.decode(event.value());
-        if (tagged.isErased()) {
-          continue;
-        }
         if (!type.holdsAllOf(event.value())) {
           type = type.orLater(cluster.schemaAtPrimaryOf(event.key()).join());
         }

@@ -206,6 +206,8 @@ class SeveralServicesTest {
       assertReadsPastOthers(cluster, mail);
     }
     assertGatewayShowsAll();
+    // The key's first event has been erased.
+    assertEquals(2, on("watch", "ann", "--count=2").exits(0).lines().count());
     Path lines =
         Files.writeString(
             scratch.resolve("lines"), "{\"method\": \"Points.add\", \"args\": [\"bob\", 5]}\n");

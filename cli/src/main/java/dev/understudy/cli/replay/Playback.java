@@ -139,7 +139,8 @@ public final class Playback {
               recorded.codecs() == null ? null : own.codecs(),
               recorded.statesSameOrder(),
               recorded.lineage(),
-              recorded.groupsAreKeys());
+              recorded.groupsAreKeys(),
+              recorded.internal());
       if (!Arrays.equals(expected.encode(), setup.schema())) {
         throw new IllegalArgumentException(
             "%s was made with the service %s and the settings %s: give its jars with --classpath, and no other --service or --setting"

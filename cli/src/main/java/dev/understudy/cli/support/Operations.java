@@ -22,7 +22,7 @@ import dev.understudy.runtime.Halt;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;
-import dev.understudy.service.IgnoredNullMarks;
+import dev.understudy.service.IgnoredMarks;
 import dev.understudy.service.schema.UpgradeRules;
 import java.io.IOException;
 import java.time.Duration;
@@ -89,7 +89,7 @@ public final class Operations implements AutoCloseable {
     // Only the node knows its logged_by, and while that matters no node is running.
     byte[] schema = UpgradeRules.vouchedFor(service.schema());
     String objection = ask(new CheckService(schema), ServiceChecked.class).objection();
-    objection = objection != null ? objection : IgnoredNullMarks.complaintAbout(service.bind());
+    objection = objection != null ? objection : IgnoredMarks.complaintAbout(service.bind());
     if (objection != null) {
       throw new Failure("the cluster would refuse a node with this service: " + objection);
     }

@@ -13,6 +13,8 @@ import dev.understudy.service.schema.Schema;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Cluster implements AutoCloseable {
   private final Connection connection;
+
+  /** The classes of events for which the managers have been asked what services there are. */
+  private final Set<Class<?>> askedAbout = ConcurrentHashMap.newKeySet();
 
   private Cluster(Connection connection) {
     this.connection = connection;
@@ -69,13 +74,20 @@ public final class Cluster implements AutoCloseable {
   }
 
   /**
-   * The events of the hosted service that has this type of them.
+   * The events of the service whose interface encloses this type. A type that stands alone means
+   * the one hosted service that it fits, so a program that may start before its service has been
+   * added must {@linkplain #events(Class, Class) name that}.
    *
    * @param type that in its {@code Events<E>}, of any version
    * @throws IllegalArgumentException if it has none, or they are of another type
    * @throws CallFailedException if it had none, and no manager tells whether it has been upgraded
    */
   public <E> RemoteEvents<E> events(Class<E> type) {
+    if (EventType.ownerOf(type, connection.schema()) == null && !askedAbout.contains(type)) {
+      // It may fit a service that has been added since, too.
+      var unused = connection.freshSchema();
+      askedAbout.add(type);
+    }
     return events(hosted -> EventType.of(hosted).serviceWith(type), type);
   }
 

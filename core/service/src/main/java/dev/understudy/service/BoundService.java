@@ -11,7 +11,6 @@ import dev.understudy.service.schema.Schema;
 import dev.understudy.service.schema.SchemaGate;
 import dev.understudy.service.schema.Signature;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** The classes of one deployment, as one byte-level service. See {@link Services#bind}. */
 public final class BoundService implements Service {
@@ -67,14 +66,6 @@ public final class BoundService implements Service {
   public TypedMethod method(String name) {
     Signature method = description.method(name);
     return classOf(description.serviceOf(method)).contract().method(method.name());
-  }
-
-  /** The methods that only messages and timers may call. */
-  public Stream<Signature> internalMethods() {
-    return contracts().stream()
-        .flatMap(each -> each.methods().stream())
-        .filter(TypedMethod::isInternal)
-        .map(TypedMethod::signature);
   }
 
   @Override
@@ -151,9 +142,8 @@ public final class BoundService implements Service {
 
   @Override
   public Gate gate(byte[] enabledSchema, int partitions) {
+    // The managers may have yet to hear of this node's marks.
     return new SchemaGate(
-        Schema.decode(enabledSchema),
-        partitions,
-        internalMethods().mapToInt(Signature::id).sorted().toArray());
+        Schema.decode(enabledSchema).withInternal(description.internal()), partitions);
   }
 }

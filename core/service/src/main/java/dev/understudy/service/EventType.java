@@ -2,6 +2,7 @@ package dev.understudy.service;
 
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.service.call.Contract;
 import dev.understudy.service.encoding.JavaType;
 import dev.understudy.service.encoding.JavaTypes;
 import dev.understudy.service.encoding.PlainValues;
@@ -18,6 +19,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +84,8 @@ public final class EventType {
    * An event as names and values in turn: a record's fields that are not absent, or else the one
    * field {@code value}. Bytes stay bytes, a boolean is 1 or 0, and what has parts is JSON. That of
    * an added service starts with {@code service}, and an erased one has only that and {@code
-   * erased}.
+   * erased}. Beside several services, a record's own field of either name gets {@code value.} in
+   * front.
    */
   public List<Object> fieldsOf(byte[] stored) {
     TaggedValue event = TaggedValue.decode(stored);
@@ -98,10 +101,17 @@ public final class EventType {
       addField("value", shape, whole, flat);
     } else if (whole instanceof Map<?, ?> fields) {
       for (Field field : shape.required().parts()) {
-        addField(field.name(), field.shape(), fields.get(field.name()), flat);
+        addField(labelOf(field.name()), field.shape(), fields.get(field.name()), flat);
       }
     }
     return flat;
+  }
+
+  private String labelOf(String field) {
+    boolean isTaken =
+        (field.equals("service") || field.equals("erased"))
+            && (!hosted.addedServices().isEmpty() || !shapes.keySet().equals(Set.of("")));
+    return isTaken ? "value." + field : field;
   }
 
   private static void addField(String name, Shape of, @Nullable Object value, List<Object> flat) {
@@ -134,15 +144,32 @@ public final class EventType {
     return shape;
   }
 
+  /** The simple name of the service's interface that encloses a class, or null if none does. */
+  public static @Nullable String ownerOf(Class<?> type, Schema hosted) {
+    for (Class<?> outer = type.getEnclosingClass();
+        outer != null;
+        outer = outer.getEnclosingClass()) {
+      if (Contract.isDeclaredBy(outer) || hosted.serviceNamed(outer.getSimpleName()) != null) {
+        return outer.getSimpleName();
+      }
+    }
+    return null;
+  }
+
   /**
-   * The service whose events have that class: the one whose interface encloses it, or else the only
-   * one that it fits. Otherwise it throws {@link IllegalArgumentException}.
+   * The service whose events have that class: the one whose interface encloses it. Only a class
+   * that names no service stands for the one that it fits. Otherwise it throws {@link
+   * IllegalArgumentException}.
    */
   public String serviceWith(Class<?> type) {
-    Class<?> outer = type.getEnclosingClass();
-    String enclosing = outer == null ? null : hosted.serviceNamed(outer.getSimpleName());
-    if (enclosing != null && shapes.containsKey(enclosing)) {
-      return enclosing;
+    String owner = ownerOf(type, hosted);
+    if (owner != null) {
+      String service = hosted.serviceNamed(owner);
+      if (service == null) {
+        throw new IllegalArgumentException(
+            "the cluster hosts " + hosted.names() + ", not " + owner);
+      }
+      return service;
     }
     List<String> all = List.copyOf(shapes.keySet());
     List<String> fitting = all.stream().filter(each -> objectionTo(each, type) == null).toList();

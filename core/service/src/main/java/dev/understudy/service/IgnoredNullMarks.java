@@ -1,5 +1,6 @@
 package dev.understudy.service;
 
+import dev.understudy.api.Internal;
 import dev.understudy.api.Read;
 import dev.understudy.api.Write;
 import dev.understudy.service.encoding.JavaTypes;
@@ -22,19 +23,21 @@ import org.jspecify.annotations.Nullable;
  * Finds the {@code Nullable} marks of a service that allow no null, since they are not on the type.
  * To honour them would change the encoding of what is already stored.
  */
-public final class IgnoredNullMarks {
+final class IgnoredNullMarks {
   private final Set<String> places = new TreeSet<>();
 
   private IgnoredNullMarks() {}
 
   /** Says where they are and how to mend them, or is null if there are none. */
-  public static @Nullable String complaintAbout(BoundService service) {
+  static @Nullable String complaintAbout(BoundService service) {
     IgnoredNullMarks marks = new IgnoredNullMarks();
     for (Method method :
         service.contracts().stream()
             .flatMap(each -> Arrays.stream(each.type().getMethods()))
             .toList()) {
-      if (method.isAnnotationPresent(Write.class) || method.isAnnotationPresent(Read.class)) {
+      if (method.isAnnotationPresent(Write.class)
+          || method.isAnnotationPresent(Read.class)
+          || method.isAnnotationPresent(Internal.class)) {
         marks.search("the result of " + method.getName(), method.getAnnotatedReturnType(), method);
         for (Parameter parameter : method.getParameters()) {
           marks.search(

@@ -109,6 +109,7 @@ final class ServiceClass {
                 factory.choices(),
                 List.of(),
                 List.copyOf(stored))
+            .withInternal(contract.internal())
             .stating(
                 contract.type().isAnnotationPresent(SameParameterOrder.class),
                 implementation.isAnnotationPresent(GroupsAreKeys.class));

@@ -1,5 +1,6 @@
 package dev.understudy.gateway;
 
+import dev.understudy.api.Internal;
 import dev.understudy.api.Key;
 import dev.understudy.api.Read;
 import dev.understudy.api.Write;
@@ -23,4 +24,7 @@ public interface Docs {
 
   @Write
   Page open(@Key String doc);
+
+  @Internal
+  void index(@Key String doc);
 }

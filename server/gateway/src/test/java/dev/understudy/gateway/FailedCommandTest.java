@@ -41,31 +41,15 @@ class FailedCommandTest extends GatewayFixture {
 
   /** A closed connection would have its library send that command for ever. */
   @Test
-  void aCallOfAnInternalMethodGetsItsErrorAndTheConnectionGoesOn() throws Exception {
+  void aCallOfAnInternalMethodGetsItsErrorAndItsPipelineGoesOn() throws Exception {
     RespClient client = connect();
-    client.send(put(1));
-    cluster.nextCall().refuseWith("Docs.put is @Internal: only messages and timers may call it");
-    assertStarts("-REFUSED Docs.put is @Internal", client.read());
     echo();
-    assertEquals("[d, 2]", client.ask(put(2)));
-  }
-
-  /** Its refusal would fail them too, however often their pipeline was sent. */
-  @Test
-  void fromThenOnNoWritesAreChainedBehindSuchACall() throws Exception {
-    String objection = "Docs.put is @Internal: only messages and timers may call it";
-    RespClient client = connect();
-    client.send(put(1));
-    cluster.nextCall().refuseWith(objection);
-    assertStarts("-REFUSED", client.read());
-    client.send(put(2), put(3), put(4));
-    cluster.nextCall().refuseWith(objection);
-    StubCluster.Call alone = cluster.nextCall();
-    assertNoCallCame(gateway);
-    alone.refuseWith(objection);
-    cluster.nextCall().returns("allowed since");
-    client.read(2).forEach(reply -> assertStarts("-REFUSED", reply));
-    assertEquals("allowed since", client.read());
+    client.send(put(1), "DOCS.INDEX d ID " + RespClient.newId() + " AFTER NONE", put(2));
+    assertEquals("[d, 1]", client.read());
+    assertStarts("-ERR Docs.index is @Internal", client.read());
+    assertEquals("[d, 2]", client.read());
+    String listed = String.valueOf(client.ask("METHODS"));
+    assertTrue(listed.contains("DOCS.PUT") && !listed.contains("DOCS.INDEX"), listed);
   }
 
   /** A write behind it may destroy what it was to fetch. */

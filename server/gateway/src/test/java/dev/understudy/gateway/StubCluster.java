@@ -156,10 +156,11 @@ final class StubCluster implements AutoCloseable {
       return Services.bind(service).description();
     }
     return new Schema(
-        service.getSimpleName(),
-        Contract.of(service).methods().stream().map(TypedMethod::signature).toList(),
-        new Shape(Shape.Kind.VOID, List.of()),
-        List.of());
+            service.getSimpleName(),
+            Contract.of(service).methods().stream().map(TypedMethod::signature).toList(),
+            new Shape(Shape.Kind.VOID, List.of()),
+            List.of())
+        .withInternal(Contract.of(service).internal());
   }
 
   void upgradeTo(Class<?> service) {

@@ -17,7 +17,7 @@ import dev.understudy.protocol.Rack;
 import dev.understudy.runtime.Preloader;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.service.BoundService;
-import dev.understudy.service.IgnoredNullMarks;
+import dev.understudy.service.IgnoredMarks;
 import dev.understudy.service.Service;
 import dev.understudy.service.Versions;
 import dev.understudy.settings.Tuning;
@@ -153,7 +153,7 @@ public final class NodeCommand implements Callable<Integer> {
 
   /** A node that has data only warns, since that must always open. */
   private void refuseIgnoredMarks(BoundService bound) throws IOException {
-    String complaint = IgnoredNullMarks.complaintAbout(bound);
+    String complaint = IgnoredMarks.complaintAbout(bound);
     if (complaint != null && !DirectoryOwner.isClaimed(server.directory())) {
       throw new IllegalArgumentException(complaint);
     } else if (complaint != null) {

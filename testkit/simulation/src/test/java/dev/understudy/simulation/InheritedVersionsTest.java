@@ -28,7 +28,8 @@ class InheritedVersionsTest {
         own.codecs(),
         own.statesSameOrder(),
         codeHistory,
-        own.groupsAreKeys());
+        own.groupsAreKeys(),
+        own.internal());
   }
 
   /** The cluster gets what a restore gives it: a state of version 1, and the backup's lineage. */

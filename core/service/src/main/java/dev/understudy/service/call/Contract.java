@@ -24,7 +24,13 @@ public final class Contract {
     this.type = type;
     this.methods = methods;
     List<Signature> signatures = methods.stream().map(TypedMethod::signature).toList();
-    schema = new Schema(type.getSimpleName(), signatures, Shape.VOID, List.of());
+    schema =
+        new Schema(type.getSimpleName(), signatures, Shape.VOID, List.of())
+            .withInternal(
+                methods.stream()
+                    .filter(TypedMethod::isInternal)
+                    .map(each -> each.signature().name())
+                    .toList());
   }
 
   /** Throws {@link IllegalArgumentException} with every mistake, and how to mend each. */
@@ -80,6 +86,11 @@ public final class Contract {
   /** The interface. */
   public Class<?> type() {
     return type;
+  }
+
+  /** The names of the methods that only messages and timers may call. */
+  public List<String> internal() {
+    return schema.internal();
   }
 
   /** In the order of their names. */

@@ -99,17 +99,17 @@ public record CodeHistory(
   }
 
   /** It stands at the schema's end, where release 0.5 passes over it. */
-  void encodeLastPart(Encoder out) {
+  void encodeLastPart(Encoder out, boolean isFollowed) {
     Signature.encodeAll(writes, out);
     // Release 0.6 lists here the versions whose load it checks. This leaves that to each of its
     // nodes.
     out.putVar(0).putBoolean(false);
     if (earlier != null) {
       out.putBoolean(true).putLong(earlier.throughTerm).putBytes(earlier.schema.encode());
-    } else if (!withdrawn.isEmpty()) {
+    } else if (isFollowed || !withdrawn.isEmpty()) {
       out.putBoolean(false);
     }
-    if (!withdrawn.isEmpty()) {
+    if (isFollowed || !withdrawn.isEmpty()) {
       out.putVar(withdrawn.size());
       withdrawn.forEach(out::putLong);
     }

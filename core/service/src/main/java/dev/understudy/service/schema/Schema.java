@@ -37,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  * @param statesSameOrder whether the interface is marked {@code SameParameterOrder}
  * @param lineage empty, except in an enabled schema and in {@link UpgradeRules#vouchedFor}
  * @param groupsAreKeys whether the class is marked {@code GroupsAreKeys}
+ * @param internal the names of the methods that are marked {@code Internal}, in order. They are no
+ *     part of a signature, since a version may add or remove the mark.
  */
 public record Schema(
     String name,
@@ -47,14 +49,15 @@ public record Schema(
     @Nullable List<StoredType> codecs,
     boolean statesSameOrder,
     CodeHistory lineage,
-    boolean groupsAreKeys) {
+    boolean groupsAreKeys,
+    List<String> internal) {
   private static final int FORMAT = 1;
 
   /** Ends the versions, as none of them would be this but by a chance of 2^-64. */
   private static final long CODECS_FOLLOW = 0x31736365646f63L;
 
   /**
-   * The same, for the last three components. It comes after any codecs, where clients stop reading.
+   * The same, for the last four components. It comes after any codecs, where clients stop reading.
    */
   private static final long LINEAGE_FOLLOWS = 0x316567616e696cL;
 
@@ -72,7 +75,17 @@ public record Schema(
       List<Choice> settings,
       List<Long> versions,
       @Nullable List<StoredType> codecs) {
-    this(name, methods, state, settings, versions, codecs, false, CodeHistory.NONE, false);
+    this(
+        name,
+        methods,
+        state,
+        settings,
+        versions,
+        codecs,
+        false,
+        CodeHistory.NONE,
+        false,
+        List.of());
   }
 
   /** The command of a read that a node answers itself, with the schema of its own code. */
@@ -94,17 +107,65 @@ public record Schema(
         codecs,
         statesSameOrder,
         lineage,
-        groupsAreKeys);
+        groupsAreKeys,
+        internal);
   }
 
   public Schema withLineage(CodeHistory known) {
     return new Schema(
-        name, methods, state, settings, versions, codecs, statesSameOrder, known, groupsAreKeys);
+        name,
+        methods,
+        state,
+        settings,
+        versions,
+        codecs,
+        statesSameOrder,
+        known,
+        groupsAreKeys,
+        internal);
   }
 
   public Schema stating(boolean sameOrder, boolean keysAsGroups) {
     return new Schema(
-        name, methods, state, settings, versions, codecs, sameOrder, lineage, keysAsGroups);
+        name,
+        methods,
+        state,
+        settings,
+        versions,
+        codecs,
+        sameOrder,
+        lineage,
+        keysAsGroups,
+        internal);
+  }
+
+  /** With the mark {@code Internal} on just those of its methods that have one of these names. */
+  public Schema withInternal(Collection<String> names) {
+    List<String> marked =
+        methods.stream().map(Signature::name).filter(names::contains).sorted().toList();
+    return new Schema(
+        name,
+        methods,
+        state,
+        settings,
+        versions,
+        codecs,
+        statesSameOrder,
+        lineage,
+        groupsAreKeys,
+        marked);
+  }
+
+  /** Why no client may call that method, or null unless it is marked {@code Internal}. */
+  public @Nullable String objectionToCallers(Signature method) {
+    return internal.contains(method.name())
+        ? fullNameOf(method) + " is @Internal: only messages and timers may call it"
+        : null;
+  }
+
+  /** The methods that clients may call. */
+  public List<Signature> callableMethods() {
+    return methods.stream().filter(each -> objectionToCallers(each) == null).toList();
   }
 
   /** A method's or a setting's name in the schema of all services. */
@@ -129,7 +190,8 @@ public record Schema(
         stored.stream().distinct().toList(),
         statesSameOrder || added.statesSameOrder,
         lineage,
-        groupsAreKeys);
+        groupsAreKeys,
+        Stream.concat(internal.stream(), added.internal.stream()).sorted().toList());
   }
 
   /** The names of the services beside the first. */
@@ -373,14 +435,19 @@ public record Schema(
       StoredType.encodeAll(codecs, out.putLong(CODECS_FOLLOW));
       padToWholeLongs(out, start);
     }
-    if (statesSameOrder || groupsAreKeys || !lineage.equals(CodeHistory.NONE)) {
+    boolean hasInternal = !internal.isEmpty();
+    if (statesSameOrder || groupsAreKeys || hasInternal || !lineage.equals(CodeHistory.NONE)) {
       lineage.encode(out.putLong(LINEAGE_FOLLOWS).putBoolean(statesSameOrder));
       // Padding reads as false, and other schemas keep their bytes.
-      if (groupsAreKeys || lineage.hasLastPart()) {
+      if (groupsAreKeys || hasInternal || lineage.hasLastPart()) {
         out.putBoolean(groupsAreKeys);
       }
-      if (lineage.hasLastPart()) {
-        lineage.encodeLastPart(out);
+      if (hasInternal || lineage.hasLastPart()) {
+        lineage.encodeLastPart(out, hasInternal);
+      }
+      if (hasInternal) {
+        out.putVar(internal.size());
+        internal.forEach(out::putString);
       }
       padToWholeLongs(out, start);
     }
@@ -416,6 +483,7 @@ public record Schema(
     boolean statesSameOrder = false;
     boolean groupsAreKeys = false;
     CodeHistory codeHistory = CodeHistory.NONE;
+    List<String> internal = List.of();
     while (in.remaining() > 0) {
       long next = in.getLong();
       if (next == CODECS_FOLLOW) {
@@ -426,6 +494,8 @@ public record Schema(
         codeHistory = CodeHistory.decode(in);
         groupsAreKeys = in.remaining() > 0 && in.getBoolean();
         codeHistory = codeHistory.withLastPart(in, mayNest);
+        internal =
+            Stream.generate(in::getString).limit(in.remaining() > 0 ? in.getCount() : 0).toList();
         // A later release may add more.
         break;
       } else {
@@ -441,6 +511,7 @@ public record Schema(
         codecs,
         statesSameOrder,
         codeHistory,
-        groupsAreKeys);
+        groupsAreKeys,
+        internal);
   }
 }

@@ -8,24 +8,12 @@ import dev.understudy.service.call.CommandHeader;
 import dev.understudy.service.encoding.PlainValues;
 import dev.understudy.service.encoding.Scalars;
 import dev.understudy.service.encoding.Tuples;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Lets through the commands that fit the enabled schema exactly and belong to their partition.
- *
- * @param internal the ids of the methods that are marked {@code Internal}, ascending
- */
-public record SchemaGate(Schema enabled, int partitions, int... internal) implements Service.Gate {
-  private static final String IS_INTERNAL = " is @Internal: only messages and timers may call it";
-
-  /** Whether a node has refused a call for good, and not only for now. */
-  public static boolean saysInternal(String objection) {
-    return objection.substring(Math.max(0, objection.indexOf(' '))).equals(IS_INTERNAL);
-  }
-
+/** Lets through the commands that fit the enabled schema exactly and belong to their partition. */
+public record SchemaGate(Schema enabled, int partitions) implements Service.Gate {
   @Override
   public @Nullable String objection(byte[] command, boolean write, int partition) {
     return objection(command, 0, command.length, write, partition);
@@ -39,8 +27,10 @@ public record SchemaGate(Schema enabled, int partitions, int... internal) implem
       Signature method = enabled.methods().get(enabled.positionOf(CommandHeader.read(in)));
       if (method.write() != write) {
         return method.name() + " is a " + (method.write() ? "write" : "read");
-      } else if (Arrays.binarySearch(internal, method.id()) >= 0) {
-        return enabled.fullNameOf(method) + IS_INTERNAL;
+      }
+      String barred = enabled.objectionToCallers(method);
+      if (barred != null) {
+        return barred;
       }
       int home = checkArguments(method, in, bytes, Scalars::checkArgument);
       return home == partition

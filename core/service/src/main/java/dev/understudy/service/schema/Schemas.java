@@ -166,9 +166,22 @@ public final class Schemas {
 
   /**
    * What to enable, given the schemas of all nodes. A heap service moves to a new version as a
-   * whole, once every node has it for its own, since only that code has the new methods.
+   * whole, once every node has it for its own, since only that code has the new methods. A method
+   * is internal as soon as one node refuses it.
    */
   public static byte[] toEnable(List<byte[]> nodeSchemas, byte[] enabledSchema) {
+    byte[] shared = sharedBy(nodeSchemas, enabledSchema);
+    if (nodeSchemas.isEmpty()) {
+      return shared;
+    }
+    Schema plain = Schema.decode(shared);
+    Schema marked =
+        plain.withInternal(
+            nodeSchemas.stream().flatMap(each -> Schema.decode(each).internal().stream()).toList());
+    return marked.equals(plain) ? shared : marked.encode();
+  }
+
+  private static byte[] sharedBy(List<byte[]> nodeSchemas, byte[] enabledSchema) {
     // A node that was last registered by a release without versions says nothing about them.
     List<Schema> named =
         nodeSchemas.stream()

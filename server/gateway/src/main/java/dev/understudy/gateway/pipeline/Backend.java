@@ -2,7 +2,6 @@ package dev.understudy.gateway.pipeline;
 
 import dev.understudy.client.Client;
 import dev.understudy.env.Environment;
-import org.agrona.collections.IntHashSet;
 
 /** What the pipelines on one loop share. Make it on that loop. */
 public final class Backend {
@@ -11,12 +10,6 @@ public final class Backend {
 
   final Client client;
   final ServiceCommands catalog;
-
-  /**
-   * The ids of the methods that a node has refused as internal, which the schema does not tell.
-   * Their calls go alone, since a refusal fails all that is chained behind it.
-   */
-  final IntHashSet internalMethods = new IntHashSet();
 
   /**
    * Starts to follow the service's schema.

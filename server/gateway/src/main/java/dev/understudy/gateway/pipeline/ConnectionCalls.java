@@ -7,7 +7,6 @@ import dev.understudy.client.RequestId;
 import dev.understudy.protocol.Condition;
 import dev.understudy.protocol.TraceContext;
 import dev.understudy.service.call.NeverRun;
-import dev.understudy.service.schema.SchemaGate;
 import dev.understudy.service.schema.Signature;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -170,8 +169,7 @@ final class ConnectionCalls {
     public boolean fitsInChain() {
       if (writes()) {
         // The results of those that are open together must all be held.
-        return comingResultBytes <= exchanges.fewResultBytes()
-            && !backend.internalMethods.contains(method.id());
+        return comingResultBytes <= exchanges.fewResultBytes();
       }
       return budget.expectedResultBytes(method) <= CHAINED_RESULT_BYTES
           && Objects.requireNonNullElse(queue.hasReturnedLittle(method.id()), true)
@@ -320,10 +318,6 @@ final class ConnectionCalls {
         } else if (expired) {
           exchange.reply = new Reply.Failure("UNKNOWN", text(body) + ABOUT_EXPIRY);
           end();
-        } else if (SchemaGate.saysInternal(text(body))) {
-          backend.internalMethods.add(method.id());
-          exchange.reply = new Reply.Failure(outcome.name(), text(body));
-          end();
         } else {
           // A chained read may have run, and let the writes behind it run.
           Outcome told = writes() || repeatable ? outcome : Outcome.UNKNOWN;
@@ -359,7 +353,6 @@ final class ConnectionCalls {
       budget.onResult(method, result.length);
       if (writes()) {
         queue.onWritten(result.length);
-        backend.internalMethods.remove(method.id());
       } else {
         queue.onRead(method.id(), result.length <= CHAINED_RESULT_BYTES);
       }

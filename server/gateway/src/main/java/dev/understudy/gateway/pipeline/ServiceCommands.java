@@ -111,11 +111,9 @@ final class ServiceCommands {
     schema.requireUsualSpelling(key);
   }
 
-  /** A line for each method. */
+  /** A line for each method that clients may call. */
   List<String> help() {
-    List<String> lines = new ArrayList<>();
-    methods.forEach((name, method) -> lines.add(name + ": " + method));
-    return lines;
+    return schema.callableMethods().stream().map(each -> commandName(each) + ": " + each).toList();
   }
 
   /** Whether a command that cannot be parsed may have an id. */
@@ -208,9 +206,16 @@ final class ServiceCommands {
     if (method == null) {
       String text =
           "unknown command '%.60s'; the service has %s"
-              .formatted(name, String.join(", ", methods.keySet()));
+              .formatted(
+                  name,
+                  String.join(
+                      ", ", schema.callableMethods().stream().map(this::commandName).toList()));
       // With a dot it may be of a service that has been added since.
       throw name.contains(".") ? new UnknownPart(text) : new IllegalArgumentException(text);
+    }
+    String barred = schema.objectionToCallers(method);
+    if (barred != null) {
+      throw new IllegalArgumentException(barred);
     }
     return method;
   }

@@ -25,8 +25,7 @@ final class SchemaWorkload implements Workload {
 
   SchemaWorkload(BoundService service) {
     schema = service.description();
-    List<Signature> internal = service.internalMethods().toList();
-    callable = schema.methods().stream().filter(each -> !internal.contains(each)).toList();
+    callable = schema.callableMethods();
   }
 
   @Override
