@@ -26,6 +26,16 @@ final class ImportCommand extends BackupCommands.OnPartitions {
       description = "Run every line, though an earlier command has imported it.")
   private boolean startsOver;
 
+  @Option(
+      names = "--as-new",
+      description = "Take lines for new writes, though another file had the same.")
+  private boolean areNew;
+
+  @Option(
+      names = "--retry-failed",
+      description = "Run the calls that have failed again, though nothing was mended.")
+  private boolean retries;
+
   @Option(names = "--json", description = "Print the outcome as JSON.")
   private boolean json;
 
@@ -39,9 +49,13 @@ final class ImportCommand extends BackupCommands.OnPartitions {
   @Override
   public Integer call() throws IOException {
     try (Partitions partitions = connect()) {
-      Import writes = new Import(partitions, files, startsOver);
+      Import.Wishes wishes = new Import.Wishes(startsOver, areNew, retries);
+      Import writes = new Import(partitions, files, wishes);
       if (!onlyChecks) {
-        writes.begin();
+        while (!writes.tryBegin()) {
+          System.err.println("Another import has begun meanwhile. The files are read again.");
+          writes = new Import(partitions, files, wishes);
+        }
         if (startsOver) {
           System.err.println(
               "A new run has begun. If this is interrupted, go on without --start-over.");
@@ -52,7 +66,7 @@ final class ImportCommand extends BackupCommands.OnPartitions {
       System.out.println(json ? Json.line(done) : describe(done));
       if (done.failed() > 0 && !onlyChecks) {
         System.err.println(
-            "Mend those lines in place and run the command again."
+            "Mend those lines in place, or the service, and run the command again."
                 + " They then come after their keys' other lines.");
       }
       return done.failed() == 0 ? 0 : 1;

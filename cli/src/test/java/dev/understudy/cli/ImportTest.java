@@ -4,9 +4,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.understudy.cli.backup.Partitions;
+import dev.understudy.cli.imports.Import;
+import dev.understudy.cli.options.ClusterOptions;
 import dev.understudy.inbox.Inbox;
 import dev.understudy.inbox.Message;
 import dev.understudy.remote.Cluster;
@@ -14,6 +18,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -22,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 /** Imports files into real processes. */
 class ImportTest {
@@ -46,6 +52,22 @@ class ImportTest {
       }
       """;
 
+  private static final String NESTING =
+      """
+      import dev.understudy.api.*;
+      interface Nests { @Write int nest(@Key String user, int depth); }
+      public class Impl implements Nests {
+        private static final java.util.Map<Integer, Integer> CACHE = new java.util.HashMap<>();
+        public Impl(Store unused) {}
+        public int nest(String user, int depth) {
+          CACHE.put(0, depth);
+          return depth == 0 ? 0 : 1 + nest(user, depth - 1);
+        }
+      }
+      """;
+
+  private static final Import.Wishes NO_WISHES = new Import.Wishes(false, false, false);
+
   @TempDir private Path scratch;
   private OneNode cluster;
 
@@ -57,6 +79,11 @@ class ImportTest {
   @AfterEach
   void stop() throws Exception {
     cluster.down();
+  }
+
+  private Partitions operator() {
+    ClusterOptions options = CommandLine.populateCommand(new ClusterOptions(), cluster.option());
+    return new Partitions(options, Partitions.USUAL_PATIENCE);
   }
 
   private static String append(String user, String body) {
@@ -147,6 +174,69 @@ class ImportTest {
     assertEquals(
         "\"a[1.50, 2]b[3]c[4]\"",
         cluster.run("call", "add", "{\"name\": \"c\", \"prices\": [4]}", 7).exits(0));
+  }
+
+  @Test
+  void damageBetweenTheGzippedPartsOfAFileIsNoEnd() throws Exception {
+    cluster.up();
+    byte[] part = gzipped((append("ann", "1") + "\n").getBytes(UTF_8));
+    for (byte[] next :
+        List.of(Arrays.copyOf(part, 1), Arrays.copyOf(part, 6), "{}".getBytes(UTF_8))) {
+      Path path = Files.write(scratch.resolve("joined.gz"), part);
+      Files.write(path, next, StandardOpenOption.APPEND);
+      cluster.run("import", path).refuses(2, "cut short or damaged");
+    }
+    assertEquals(List.of(), cluster.inbox("ann"));
+  }
+
+  @Test
+  void filesAreComparedWithinACommandAndAcrossCommandsThatStartTogether() throws Exception {
+    cluster.up();
+    Path monday = file("monday", append("ann", "1"));
+    Path tuesday = file("tuesday", append("ann", "1"), append("ann", "2"));
+    Path other = file("other", append("ann", "2"), append("ann", "3"));
+    cluster.run("import", monday, tuesday, other).refuses(2, "--as-new");
+    cluster.run("import", monday, tuesday).exits(0);
+    cluster.run("import", monday, tuesday).exits(0);
+    cluster.run("import", "--as-new", other).exits(0);
+    assertEquals(List.of("3", "2", "2", "1"), cluster.inbox("ann"));
+
+    Path shorter = file("shorter", append("bob", "1"));
+    Path longer = file("longer", append("bob", "1"), append("bob", "2"));
+    try (Partitions partitions = operator()) {
+      Import overtaken = new Import(partitions, List.of(longer), NO_WISHES);
+      cluster.run("import", shorter).exits(0);
+      assertFalse(overtaken.tryBegin());
+    }
+    cluster.run("import", longer).exits(0);
+    assertEquals(List.of("2", "1"), cluster.inbox("bob"));
+  }
+
+  @Test
+  void aMendedFileWhoseNoteWasLostIsRefused() throws Exception {
+    cluster.up();
+    String user = OneNode.keyIn(1);
+    Path path = file("lines", append(user, "1"), "bad");
+    // Its line runs, and partition 0 is as if it had lost the note.
+    try (Partitions partitions = operator()) {
+      new Import(partitions, List.of(path), NO_WISHES).run();
+    }
+    Path mended = file("mended", append(user, "1"), append(user, "2"));
+    cluster.run("import", mended).refuses(2, "whose note was lost");
+    cluster.run("import", path).exits(1);
+    cluster.run("import", mended).exits(0);
+    assertEquals(List.of("2", "1"), cluster.inbox(user));
+  }
+
+  @Test
+  void soundLinesWaitWhileTheirMethodIsRefused() throws Exception {
+    cluster.withPartitions(1).up("--service=Impl", "--classpath", Run.compile(scratch, NESTING));
+    String line = "{\"method\": \"nest\", \"args\": [\"user %d\", %<d]}";
+    Path path =
+        Files.write(
+            scratch.resolve("lines"),
+            IntStream.of(-1, -2, -3, -4, 1, 2, 3).mapToObj(line::formatted).toList());
+    cluster.run("import", "--json", path).refuses(1, "\"applied\":3,\"earlier\":0,\"failed\":4");
   }
 
   @Test

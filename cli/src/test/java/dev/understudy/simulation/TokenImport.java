@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /** A slow import of {@link Tokens}, on a machine of its own. Some lines' calls throw. */
 final class TokenImport implements LineJob.Listener {
@@ -49,17 +48,24 @@ final class TokenImport implements LineJob.Listener {
     Ledger.read(
         primaries,
         ledger -> {
-          Survey survey = new Survey(ledger);
+          Survey survey =
+              new Survey(ledger, new Survey.Occasion(env.wallMillis(), 0, false, false));
           lines.forEach(survey::add);
-          Survey.Plan plan = survey.finish(false);
+          Survey.Plan plan = survey.finish();
           failed.addAll(plan.failedEarlier());
           assertEquals(1, plan.jobs().size());
           Survey.Job job = plan.jobs().get(0);
           Iterator<Line> left = lines.stream().filter(line -> job.runs(line.number())).iterator();
-          Ledger.note(
+          ledger.notePlanned(
               primaries,
-              Stream.ofNullable(plan.newPart()).toList(),
-              () -> feed(env, new LineJob(env, primaries, job, this), left),
+              isNoted -> {
+                if (isNoted) {
+                  feed(env, new LineJob(env, primaries, job, this), left);
+                } else {
+                  // The note of a command that was killed has arrived late.
+                  regions.world.after(ofMillis(1), () -> startIn(region));
+                }
+              },
               this::onStopped);
         },
         this::onStopped);

@@ -42,6 +42,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -172,13 +173,19 @@ public final class Partitions implements AutoCloseable {
   }
 
   List<Standing> standings(List<Integer> some) {
+    return readAll(some, RestoreStep.bare(0, 0, false), Standing.CODEC::fromBytes);
+  }
+
+  /** The answers of those partitions, in their order. They are decoded on the loop. */
+  public <T> List<T> readAll(
+      List<Integer> some, SystemCommand command, Function<byte[], T> decode) {
     return new PartitionSweep(some.size())
         .ask(
             "asking the primaries",
             env,
             (at, then, failed) ->
                 primaries.read(
-                    some.get(at), RestoreStep.bare(0, 0, false), decoding(then), failed));
+                    some.get(at), command, bytes -> then.accept(decode.apply(bytes)), failed));
   }
 
   private static Consumer<byte[]> decoding(Consumer<Standing> then) {
@@ -266,7 +273,7 @@ public final class Partitions implements AutoCloseable {
         .toList();
   }
 
-  Instant clusterTime() {
+  public Instant clusterTime() {
     return Instant.ofEpochMilli(trace(0, Position.EMPTY).wallMillis());
   }
 

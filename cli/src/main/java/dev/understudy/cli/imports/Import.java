@@ -10,15 +10,19 @@ import dev.understudy.state.imports.Line;
 import dev.understudy.state.imports.LineJob;
 import dev.understudy.state.imports.Part;
 import dev.understudy.state.imports.Survey;
+import dev.understudy.state.machine.ListLineJobs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads all files to learn what they hold, and only then runs their lines, one file after another.
@@ -31,6 +35,8 @@ public final class Import {
   private static final long POLL_NANOS = 1_000_000;
 
   private final Partitions partitions;
+  private final Ledger ledger;
+  private final BitSet writtenTo = new BitSet();
   private final ProgressLine progress = new ProgressLine();
   private final List<Surveyed> files = new ArrayList<>();
   private final AtomicLong applied = new AtomicLong();
@@ -50,30 +56,58 @@ public final class Import {
 
   private record Surveyed(WritesFile file, Survey.Plan plan) {}
 
+  /**
+   * What the user has said of the files.
+   *
+   * @param startsOver that all earlier imports are to be disregarded
+   * @param areNew that lines are new writes, though other files had the same
+   * @param retries that the calls which have failed are to run again
+   */
+  public record Wishes(boolean startsOver, boolean areNew, boolean retries) {}
+
   /** Reads the files, names their bad lines, and writes nothing. */
-  public Import(Partitions partitions, List<Path> paths, boolean startsOver) throws IOException {
+  public Import(Partitions partitions, List<Path> paths, Wishes wishes) throws IOException {
     this.partitions = partitions;
     LineParser parser = new LineParser(partitions.schema, partitions.count);
     List<WritesFile> given = new ArrayList<>();
     for (Path path : paths) {
       given.add(new WritesFile(path, parser));
     }
-    partitions.requireLevel(Levels.THIRD);
+    partitions.requireLevel(Levels.FOURTH);
     // This refuses a standby, or a cluster that is being restored.
     var unused = partitions.end(0);
-    Ledger ledger = partitions.await((then, fail) -> Ledger.read(partitions.primaries, then, fail));
+    ledger = readLedger();
+    if (wishes.startsOver) {
+      ledger.startOver();
+    }
+    Survey.Occasion occasion =
+        new Survey.Occasion(
+            partitions.clusterTime().toEpochMilli(),
+            partitions.schema.version(),
+            wishes.areNew,
+            wishes.retries);
     for (WritesFile file : given) {
       try {
-        files.add(new Surveyed(file, survey(file, new Survey(ledger), startsOver)));
+        files.add(new Surveyed(file, survey(file, new Survey(ledger, occasion))));
       } catch (IllegalArgumentException refusal) {
-        throw new IllegalArgumentException(
-            "%s: %s. Nothing was written.".formatted(file.path, refusal.getMessage()), refusal);
+        throw refused(file, refusal.getMessage());
       }
+    }
+    if (!wishes.startsOver && !wishes.areNew) {
+      requireNoForgottenImport();
     }
   }
 
-  private Survey.Plan survey(WritesFile file, Survey survey, boolean startsOver)
-      throws IOException {
+  private Ledger readLedger() {
+    return partitions.await((then, fail) -> Ledger.read(partitions.primaries, then, fail));
+  }
+
+  private static IllegalArgumentException refused(WritesFile file, @Nullable String reason) {
+    return new IllegalArgumentException(
+        "%s: %s. Nothing was written.".formatted(file.path, reason));
+  }
+
+  private Survey.Plan survey(WritesFile file, Survey survey) throws IOException {
     file.read(
         Long.MAX_VALUE,
         chunk -> {
@@ -81,13 +115,48 @@ public final class Import {
             name(file, bad.number(), bad.reason());
             survey.addBad(bad.number());
           }
-          chunk.lines().forEach(survey::add);
+          for (Line line : chunk.lines()) {
+            survey.add(line);
+            writtenTo.set(line.partition());
+          }
           lines += chunk.lines().size() + chunk.bad().size();
           progress.show("reading the files: %,d lines".formatted(lines));
         });
-    Survey.Plan plan = survey.finish(startsOver);
+    Survey.Plan plan = survey.finish();
     plan.failedEarlier().forEach(line -> name(file, line, LineJob.FAILED_EARLIER));
     return plan;
+  }
+
+  /**
+   * The ledger's partition may have lost a note to a recovery or a restore, while others still have
+   * that part's lines. They would know it again by its name, but not a file that was changed since.
+   */
+  private void requireNoForgottenImport() {
+    if (files.stream().allMatch(each -> each.plan.newPart() == null)) {
+      return;
+    }
+    Set<Long> begun = new HashSet<>();
+    var unused =
+        partitions.readAll(
+            writtenTo.stream().boxed().toList(),
+            new ListLineJobs(),
+            bytes -> begun.addAll(ListLineJobs.ANSWER.fromBytes(bytes)));
+    Set<Long> forgotten = new HashSet<>(begun);
+    forgotten.removeAll(ledger.jobs());
+    if (!forgotten.isEmpty()) {
+      // Another command may have begun meanwhile.
+      forgotten.removeAll(readLedger().jobs());
+    }
+    for (Surveyed each : files) {
+      Part added = each.plan.newPart();
+      if (!forgotten.isEmpty() && added != null && !begun.contains(added.job())) {
+        throw refused(
+            each.file,
+            "the cluster has lines of an import whose note was lost, so they may be this file's."
+                + " First import that file again, exactly as it was then. If these are other"
+                + " writes, use --as-new");
+      }
+    }
   }
 
   private void name(WritesFile file, long line, String reason) {
@@ -99,14 +168,12 @@ public final class Import {
     return new Report(lines, applied.get(), earlier.get(), failed.get());
   }
 
-  /** From then on, a command that does not start over goes on with this one. */
-  public void begin() {
-    List<Part> parts =
-        files.stream().map(each -> each.plan.newPart()).filter(Objects::nonNull).toList();
-    var unused =
-        partitions.<Boolean>await(
-            (then, fail) ->
-                Ledger.note(partitions.primaries, parts, () -> then.accept(true), fail));
+  /**
+   * From then on, a command that does not start over goes on with this one. Returns false if
+   * another import has begun since the files were read, so that this one's plans are void.
+   */
+  public boolean tryBegin() {
+    return partitions.await((then, fail) -> ledger.notePlanned(partitions.primaries, then, fail));
   }
 
   public void run() throws IOException {
@@ -175,7 +242,7 @@ public final class Import {
 
     @Override
     public void onStopped(String reason) {
-      outcome.completeExceptionally(new Failure(reason));
+      outcome.completeExceptionally(new Failure(file.path + ": " + reason));
     }
   }
 }

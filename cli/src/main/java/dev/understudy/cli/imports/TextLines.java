@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** The lines of a plain or gzipped file, in UTF-8 or, after its mark, UTF-16. */
@@ -32,11 +33,12 @@ final class TextLines implements Closeable {
   private char ending;
 
   TextLines(Path file) throws IOException {
-    InputStream stored = new BufferedInputStream(Files.newInputStream(file));
+    InputStream stored = new BufferedInputStream(Files.newInputStream(file), BUFFER_SIZE);
     try {
+      // The JDK's reader takes a damaged header of a later part for the end of the file.
       InputStream in =
           firstTwoBytes(stored) == GZIPInputStream.GZIP_MAGIC
-              ? new BufferedInputStream(new GZIPInputStream(stored, BUFFER_SIZE))
+              ? new BufferedInputStream(new GzipCompressorInputStream(stored, true), BUFFER_SIZE)
               : stored;
       int mark = firstTwoBytes(in);
       reader =

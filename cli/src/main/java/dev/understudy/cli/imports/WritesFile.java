@@ -2,17 +2,17 @@ package dev.understudy.cli.imports;
 
 import dev.understudy.cli.support.Failure;
 import dev.understudy.state.imports.Line;
-import java.io.EOFException;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.zip.ZipException;
 
 /**
  * A file of writes, which is parsed on all cores, and must be the same each time that it is read.
@@ -65,9 +65,15 @@ final class WritesFile {
       if (isKnown && next <= throughLine) {
         throw changed();
       }
-    } catch (EOFException | ZipException damage) {
-      throw new IllegalArgumentException(
-          "its compressed data is cut short or damaged: " + damage.getMessage(), damage);
+    } catch (FileSystemException unopened) {
+      throw unopened;
+    } catch (IOException damage) {
+      String reason =
+          "it is cut short or damaged: "
+              + Objects.requireNonNullElse(damage.getMessage(), "its data ends early");
+      throw isKnown
+          ? new Failure(path + ": " + reason)
+          : new IllegalArgumentException(reason, damage);
     }
     isKnown = true;
   }

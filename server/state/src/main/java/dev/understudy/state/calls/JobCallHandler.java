@@ -9,7 +9,10 @@ import dev.understudy.state.machine.Visit;
 import dev.understudy.state.machine.VisitIfThere;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a call of a `for-each` or an import. One that fails is passed all the same, and noted. */
+/**
+ * Runs a call of a `for-each` or an import. One that fails is passed all the same, and noted. One
+ * that is not to blame is sent back.
+ */
 record JobCallHandler(SystemCommand command, Passing failed) implements SystemHandler {
   interface Passing {
     /** Returns whether the call was the next. */
@@ -19,6 +22,11 @@ record JobCallHandler(SystemCommand command, Passing failed) implements SystemHa
   @Override
   public @Nullable Effect screen(Runner by, PartitionMachine machine, Request request) {
     return null;
+  }
+
+  @Override
+  public boolean keepsItsCall() {
+    return true;
   }
 
   @Override

@@ -19,6 +19,7 @@ import dev.understudy.state.machine.ListFailed;
 import dev.understudy.state.machine.ListGroups;
 import dev.understudy.state.machine.ListImports;
 import dev.understudy.state.machine.ListJobFailures;
+import dev.understudy.state.machine.ListLineJobs;
 import dev.understudy.state.machine.ListParcels;
 import dev.understudy.state.machine.ListPutOff;
 import dev.understudy.state.machine.ManageGroup;
@@ -61,9 +62,7 @@ interface SystemHandler {
     return false;
   }
 
-  /**
-   * Whether a call that cannot run is stored, so that it can wait without holding up other keys.
-   */
+  /** Whether a call that cannot run now is kept, here or by its sender, and so can wait. */
   default boolean keepsItsCall() {
     return false;
   }
@@ -167,6 +166,8 @@ interface SystemHandler {
       return new JobCallHandler(line, (rows, failure) -> line.pass(rows, true));
     } else if (command instanceof ReadLines read) {
       return onRows(read::runOn);
+    } else if (command instanceof ListLineJobs list) {
+      return onRows(list::runOn);
     } else if (command instanceof VisitIfThere doubtful) {
       return new JobCallHandler(doubtful, doubtful.visit()::pass);
     } else if (command instanceof TryLoad) {

@@ -1,5 +1,7 @@
 package dev.understudy.state.imports;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Records;
 import dev.understudy.state.machine.ListImports;
@@ -11,8 +13,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -29,8 +33,18 @@ public final class Ledger {
   private static final Codec<Part> PARTS = Records.growing(Part.class);
   private static final Codec<FailedLine> FAILURES = Records.growing(FailedLine.class);
 
+  /**
+   * Owns the notes of parts, which are numbered in one row of numbers. So of two commands that have
+   * planned on the same ledger only one can add to it. Release 0.7 noted parts under their files.
+   */
+  private static final long ALL_FILES = -1;
+
   private final Map<Long, List<Part>> files = new TreeMap<>();
   private final Map<Long, SortedMap<Long, Long>> failures = new HashMap<>();
+  private final Set<Long> fingerprints = new HashSet<>();
+  private final List<Note> planned = new ArrayList<>();
+  private long partCount;
+  private int generation;
 
   private record FailedLine(long job, long number, long digest) {}
 
@@ -64,6 +78,8 @@ public final class Ledger {
     if (note.key()[0] == PART) {
       Part part = PARTS.fromBytes(note.value());
       files.computeIfAbsent(part.file(), absent -> new ArrayList<>()).add(part);
+      fingerprints.addAll(part.fingerprints());
+      partCount++;
     } else {
       FailedLine line = FAILURES.fromBytes(note.value());
       failures.computeIfAbsent(line.job, absent -> new TreeMap<>()).put(line.number, line.digest);
@@ -80,18 +96,43 @@ public final class Ledger {
     return failures.computeIfAbsent(part.job(), absent -> new TreeMap<>());
   }
 
-  int nextGeneration() {
-    return 1 + files().stream().mapToInt(parts -> parts.get(0).generation()).max().orElse(0);
+  boolean hasFingerprint(long content) {
+    return fingerprints.contains(content);
   }
 
-  /** Comes before any line of those parts is run. */
-  public static void note(
-      Primaries primaries, List<Part> parts, Runnable then, Consumer<String> failed) {
-    write(primaries, parts.stream().map(Ledger::noteOf).toList(), then, failed);
+  public Set<Long> jobs() {
+    return files().stream().flatMap(List::stream).map(Part::job).collect(toSet());
   }
 
-  static Note noteOf(Part part) {
-    return new Note(keyOf(PART, part.file(), part.number()), PARTS.toBytes(part));
+  /** That of a new file. */
+  int generation() {
+    return generation;
+  }
+
+  /** Forgets all files so far. Those that are planned from now on go before them for good. */
+  public void startOver() {
+    generation = 1 + files().stream().mapToInt(parts -> parts.get(0).generation()).max().orElse(0);
+    files.clear();
+    fingerprints.clear();
+  }
+
+  /** Adds a part here, but not yet in the cluster. */
+  void plan(Part part) {
+    Note note = new Note(keyOf(PART, ALL_FILES, partCount), PARTS.toBytes(part));
+    planned.add(note);
+    add(note);
+  }
+
+  List<Note> planned() {
+    return planned;
+  }
+
+  /**
+   * Comes before any line of the planned parts is run. It gives false if another command has added
+   * to the ledger since it was read. The plans are then void.
+   */
+  public void notePlanned(Primaries primaries, Consumer<Boolean> then, Consumer<String> failed) {
+    write(primaries, planned, then, failed);
   }
 
   static Note noteOfFailure(Part part, Line line) {
@@ -104,9 +145,11 @@ public final class Ledger {
     return ByteBuffer.allocate(1 + 2 * Long.BYTES).put(kind).putLong(owner).putLong(number).array();
   }
 
-  static void write(Primaries primaries, List<Note> notes, Runnable then, Consumer<String> failed) {
+  /** Gives false if a note is there with another value. */
+  static void write(
+      Primaries primaries, List<Note> notes, Consumer<Boolean> then, Consumer<String> failed) {
     if (notes.isEmpty()) {
-      then.run();
+      then.accept(true);
       return;
     }
     int count = 0;
@@ -121,7 +164,7 @@ public final class Ledger {
           if (conflict.length == 0) {
             write(primaries, rest, then, failed);
           } else {
-            failed.accept("another command is importing a different version of the same file");
+            then.accept(false);
           }
         },
         failed);

@@ -30,7 +30,7 @@ public final class LineJob {
 
   private final Environment env;
   private final Primaries primaries;
-  private final Part part;
+  private final Survey.Job planned;
   private final long job;
   private final Listener listener;
   private final Map<Integer, Lane> lanes = new HashMap<>();
@@ -60,8 +60,8 @@ public final class LineJob {
     this.env = env;
     this.primaries = primaries;
     this.listener = listener;
-    part = planned.part;
-    job = part.job();
+    this.planned = planned;
+    job = planned.part.job();
   }
 
   /** Takes the next of the lines that the job runs. The caller bounds how many are unfinished. */
@@ -90,8 +90,12 @@ public final class LineJob {
     isNoting = true;
     Ledger.write(
         primaries,
-        calls.stream().map(call -> Ledger.noteOfFailure(part, call.line)).toList(),
-        () -> {
+        calls.stream().map(call -> Ledger.noteOfFailure(planned.part, call.line)).toList(),
+        isNoted -> {
+          if (!isNoted) {
+            stop("another command is importing a different version of the same file");
+            return;
+          }
           isNoting = false;
           unfinishedLines -= calls.size();
           calls.forEach(call -> listener.onFailed(call.line, call.reason));
@@ -184,7 +188,8 @@ public final class LineJob {
         if (batch.size() == most || bytes >= ENOUGH_BYTES) {
           break;
         }
-        batch.add(new RunLine(job, last, line.number(), line.call()));
+        batch.add(
+            new RunLine(job, last, line.number(), line.call(), planned.madeMillis(line.number())));
         last = line.number();
         bytes += line.call().length;
       }
@@ -205,7 +210,7 @@ public final class LineJob {
                 target.sendMore();
               }
             },
-            LineJob.this::stop);
+            reason -> stop("line %d has to wait: %s".formatted(batch.get(place).number(), reason)));
       }
     }
 

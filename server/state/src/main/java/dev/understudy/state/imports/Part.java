@@ -4,22 +4,39 @@ import java.util.List;
 
 /**
  * Lines of a file that are run as one job. The first part has all that were valid when the file was
- * first seen. Each later one has those that were mended or appended since.
+ * first seen. Each later one has those that were mended, appended or tried again since.
  *
  * @param file the same for all its parts
  * @param generation rises with each command that starts over
  * @param number counts the file's parts from 0
  * @param spans ascending
  * @param digest the sum of its lines' digests
- * @param samples a few of its lines' contents, by which a changed copy is noticed
+ * @param fingerprints see {@link Fingerprints}
+ * @param notedMillis the cluster's time when it was planned. Release 0.7 left it 0.
+ * @param code the version of the service then, likewise
  */
 public record Part(
-    long file, int generation, int number, List<Span> spans, long digest, List<Long> samples) {
+    long file,
+    int generation,
+    int number,
+    List<Span> spans,
+    long digest,
+    List<Long> fingerprints,
+    long notedMillis,
+    long code) {
   /** The lines from one number up to, and without, another. */
-  public record Span(long from, long to) {}
+  public record Span(long from, long to) {
+    static Span of(long line) {
+      return new Span(line, line + 1);
+    }
+  }
+
+  long lastLine() {
+    return spans.get(spans.size() - 1).to - 1;
+  }
 
   /** The name under which partitions note its progress. */
-  long job() {
+  public long job() {
     return Line.mix(Line.mix(file, number), digest);
   }
 

@@ -1,14 +1,17 @@
 package dev.understudy.state.imports;
 
+import static java.util.stream.Collectors.groupingBy;
+
+import dev.understudy.state.imports.Part.Span;
+import dev.understudy.state.imports.Tally.Familiar;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.Objects;
-import java.util.TreeMap;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -20,32 +23,27 @@ public final class Survey {
   /** They are all listed in one row. */
   public static final int MOST_BAD_LINES = 10_000;
 
-  private static final int SAMPLES = 16;
-
   private final Ledger ledger;
+  private final Occasion occasion;
+  private final Tally tally;
+  private final Set<Long> badLines = new HashSet<>();
 
-  /** The totals before each line at which a part may begin or end. */
-  private final NavigableMap<Long, Total> before = new TreeMap<>();
-
-  private final NavigableSet<Long> edgesAhead = new TreeSet<>();
-  private final NavigableSet<Long> badLines = new TreeSet<>();
-  private final NavigableSet<Long> samples = new TreeSet<>();
-
-  /** The last line with each of the earlier files' samples, or 0. */
-  private final Map<Long, Long> sampledAt = new HashMap<>();
-
-  private long lines;
-  private long digest;
-  private long end = 1;
-
-  private record Total(long lines, long digest) {}
+  /**
+   * What a command brings to its files.
+   *
+   * @param wallMillis the cluster's time
+   * @param code the version of the service
+   * @param isDeclaredNew whether lines are new though other files had the same
+   * @param retries whether calls that have failed run again though that version is the same
+   */
+  public record Occasion(long wallMillis, long code, boolean isDeclaredNew, boolean retries) {}
 
   /**
    * What to do with a file.
    *
-   * @param newPart the last of the parts, unless the ledger has them all
+   * @param newPart the last of the parts, unless the ledger had them all
    * @param lines how many are valid
-   * @param failedEarlier the lines whose calls have failed, and that have not been mended
+   * @param failedEarlier the lines whose calls have failed, and that do not run again
    */
   public record Plan(
       List<Job> jobs, @Nullable Part newPart, long lines, NavigableSet<Long> failedEarlier) {}
@@ -53,11 +51,13 @@ public final class Survey {
   /** A part, without the lines whose calls are known to have failed in it. */
   public static final class Job {
     final Part part;
+    private final List<Part> soFar;
     private final Map<Long, Long> failed;
 
-    private Job(Part part, Map<Long, Long> failed) {
-      this.part = part;
-      this.failed = failed;
+    private Job(List<Part> soFar, Ledger ledger) {
+      this.soFar = soFar;
+      part = soFar.get(soFar.size() - 1);
+      failed = ledger.failuresOf(part);
     }
 
     public boolean runs(long line) {
@@ -66,167 +66,185 @@ public final class Survey {
 
     /** No later line is run. */
     public long lastLine() {
-      return part.spans().get(part.spans().size() - 1).to() - 1;
+      return part.lastLine();
+    }
+
+    /** A line that is mended or tried again is as old as the part in which it first stood. */
+    long madeMillis(long line) {
+      int first = 0;
+      while (soFar.get(first).lastLine() < line) {
+        first++;
+      }
+      return soFar.get(first).notedMillis();
     }
   }
 
-  public Survey(Ledger ledger) {
+  /**
+   * The file, taken for one that the ledger knows or for a new one.
+   *
+   * @param known the parts that it has
+   * @param rest the valid lines that those leave to run
+   * @param retried the lines in the rest that are as they were when their calls failed
+   */
+  private record Reading(
+      List<Part> known, List<Span> rest, Set<Long> retried, NavigableSet<Long> failedEarlier) {}
+
+  public Survey(Ledger ledger, Occasion occasion) {
     this.ledger = ledger;
-    edgesAhead.add(1L);
+    this.occasion = occasion;
+    tally = new Tally(ledger);
     for (List<Part> parts : ledger.files()) {
-      parts.get(0).samples().forEach(sample -> sampledAt.put(sample, 0L));
       for (Part part : parts) {
-        part.spans().forEach(span -> edgesAhead.addAll(List.of(span.from(), span.to())));
-        ledger.failuresOf(part).keySet().forEach(this::isolate);
+        part.spans().forEach(tally::setApart);
+        ledger.failuresOf(part).keySet().forEach(line -> tally.setApart(Span.of(line)));
       }
     }
-  }
-
-  private void isolate(long line) {
-    edgesAhead.addAll(List.of(line, line + 1));
   }
 
   public void add(Line line) {
-    passEdges(line.number());
-    lines++;
-    digest += line.digest();
-    end = line.number() + 1;
-    sampledAt.replace(line.content(), line.number());
-    if (samples.size() < SAMPLES || line.content() < samples.last()) {
-      samples.add(line.content());
-      if (samples.size() > SAMPLES) {
-        samples.pollLast();
-      }
-    }
+    tally.add(line);
   }
 
   public void addBad(long line) {
     badLines.add(line);
-    isolate(line);
+    tally.setApart(Span.of(line));
     if (badLines.size() > MOST_BAD_LINES) {
       throw new IllegalArgumentException("over %,d lines are bad".formatted(MOST_BAD_LINES));
     }
   }
 
-  private void passEdges(long through) {
-    while (!edgesAhead.isEmpty() && edgesAhead.first() <= through) {
-      before.put(edgesAhead.pollFirst(), new Total(lines, digest));
+  /**
+   * Adds the new part to the ledger, where the command's further files meet it. Throws {@link
+   * IllegalArgumentException} if the file might repeat what was imported.
+   */
+  public Plan finish() {
+    tally.finish();
+    Reading reading =
+        ledger.files().stream()
+            .flatMap(parts -> readAs(parts).stream())
+            .max(
+                Comparator.<Reading>comparingInt(each -> each.known.get(0).generation())
+                    .thenComparingLong(each -> -tally.totalOf(each.rest).lines()))
+            .orElseGet(() -> read(List.of(), false));
+    List<Part> parts = new ArrayList<>(reading.known);
+    Part added = null;
+    if (!reading.rest.isEmpty()) {
+      if (!occasion.isDeclaredNew) {
+        requireNoOverlap(reading);
+      }
+      added = partOf(reading);
+      ledger.plan(added);
+      parts.add(added);
     }
-  }
-
-  /** Throws {@link IllegalArgumentException} if the file might repeat what was imported. */
-  public Plan finish(boolean startsOver) {
-    edgesAhead.add(end);
-    passEdges(Long.MAX_VALUE);
-    List<Part> known = startsOver ? List.of() : recognize();
     List<Job> jobs = new ArrayList<>();
-    NavigableSet<Long> failedEarlier = new TreeSet<>();
-    for (Part part : known) {
-      if (!matches(part)) {
-        throw changed();
-      }
-      jobs.add(new Job(part, ledger.failuresOf(part)));
-      ledger.failuresOf(part).entrySet().stream()
-          .filter(failed -> digestAt(failed.getKey()) == failed.getValue())
-          .forEach(failed -> failedEarlier.add(failed.getKey()));
+    for (int count = 1; count <= parts.size(); count++) {
+      jobs.add(new Job(parts.subList(0, count), ledger));
     }
-    Part rest = restOf(known, jobs, failedEarlier, startsOver);
-    if (rest != null) {
-      if (!startsOver && ledger.files().stream().anyMatch(other -> repeats(rest, other.get(0)))) {
-        throw changed();
-      }
-      jobs.add(new Job(rest, Map.of()));
-    }
-    return new Plan(jobs, rest, lines, failedEarlier);
+    return new Plan(jobs, added, tally.total().lines(), reading.failedEarlier);
   }
 
-  private List<Part> recognize() {
-    return ledger.files().stream()
-        .filter(parts -> matches(parts.get(0)))
-        .filter(
-            parts -> parts.get(0).digest() == digest || parts.stream().anyMatch(this::identifies))
-        .max(
-            Comparator.<List<Part>>comparingInt(parts -> parts.get(0).generation())
-                .thenComparingLong(parts -> totalOf(parts.get(0).spans()).lines))
-        .orElse(List.of());
+  /** A file that lacks the later parts is an earlier state of that one, if it has nothing else. */
+  private Optional<Reading> readAs(List<Part> parts) {
+    List<Part> known = parts.stream().takeWhile(this::matches).toList();
+    if (known.isEmpty()
+        || (known.get(0).digest() != tally.total().digest()
+            && known.stream().allMatch(part -> digestOfApplied(part) == 0))) {
+      // A part whose lines have all failed matches any file.
+      return Optional.empty();
+    }
+    boolean isLatest = known.size() == parts.size();
+    return Optional.of(read(known, isLatest)).filter(each -> isLatest || each.rest.isEmpty());
   }
 
   /** Its failed lines may have been changed. */
   private boolean matches(Part part) {
-    long others = totalOf(part.spans()).digest;
+    long others = tally.totalOf(part.spans()).digest();
     for (long failed : ledger.failuresOf(part).keySet()) {
       others -= digestAt(failed);
     }
     return others == digestOfApplied(part);
   }
 
-  /** A part whose lines have all failed matches any file. */
-  private boolean identifies(Part part) {
-    return digestOfApplied(part) != 0 && matches(part);
-  }
-
   private long digestOfApplied(Part part) {
     return part.digest() - ledger.failuresOf(part).values().stream().mapToLong(each -> each).sum();
   }
 
-  /** The valid lines that no known part has, or null. */
-  private @Nullable Part restOf(
-      List<Part> known, List<Job> jobs, NavigableSet<Long> failedEarlier, boolean startsOver) {
-    List<Part.Span> spans = new ArrayList<>();
-    long from = 1;
-    for (long to : before.subMap(1L, false, end, true).keySet()) {
-      long first = from;
-      boolean isTaken =
-          badLines.contains(first)
-              || failedEarlier.contains(first)
-              || jobs.stream().anyMatch(job -> job.runs(first));
-      if (!isTaken) {
-        boolean joins = !spans.isEmpty() && spans.get(spans.size() - 1).to() == from;
-        spans.add(new Part.Span(joins ? spans.remove(spans.size() - 1).from() : from, to));
-      }
-      from = to;
-    }
-    spans.removeIf(span -> totalOf(List.of(span)).lines == 0);
-    long sum = totalOf(spans).digest;
-    if (spans.isEmpty()) {
-      return null;
-    } else if (known.isEmpty()) {
-      int generation = startsOver ? ledger.nextGeneration() : 0;
-      return new Part(Line.mix(sum, generation), generation, 0, spans, sum, List.copyOf(samples));
-    }
-    Part first = known.get(0);
-    return new Part(first.file(), first.generation(), known.size(), spans, sum, List.of());
-  }
-
-  /** Whether new lines hold most of another file. */
-  private boolean repeats(Part rest, Part other) {
-    long found =
-        other.samples().stream()
-            .filter(sample -> rest.covers(sampledAt.getOrDefault(sample, 0L)))
-            .count();
-    return 2 * found > other.samples().size() && !matches(other);
-  }
-
-  private static IllegalArgumentException changed() {
-    return new IllegalArgumentException(
-        "it has lines that were imported before, but they have moved or others have changed."
-            + " Only lines that were named as bad may change, and new ones go at the end."
-            + " To drop a line, leave it blank. --start-over would run every line once more");
-  }
-
   private long digestAt(long line) {
-    return totalOf(List.of(new Part.Span(line, line + 1))).digest;
+    return tally.totalOf(List.of(Span.of(line))).digest();
   }
 
-  private Total totalOf(List<Part.Span> spans) {
-    long count = 0;
-    long sum = 0;
-    for (Part.Span span : spans) {
-      Total from = Objects.requireNonNull(before.get(span.from()));
-      Total to = Objects.requireNonNull(before.get(span.to()));
-      count += to.lines - from.lines;
-      sum += to.digest - from.digest;
+  private Reading read(List<Part> known, boolean mayRetry) {
+    Reading reading = new Reading(known, new ArrayList<>(), new HashSet<>(), new TreeSet<>());
+    List<Span> rest = reading.rest;
+    for (Span stretch : tally.stretches().toList()) {
+      if (!badLines.contains(stretch.from()) && isLeft(stretch.from(), reading, mayRetry)) {
+        boolean joins = !rest.isEmpty() && rest.get(rest.size() - 1).to() == stretch.from();
+        rest.add(joins ? new Span(rest.remove(rest.size() - 1).from(), stretch.to()) : stretch);
+      }
     }
-    return new Total(count, sum);
+    rest.removeIf(span -> tally.totalOf(List.of(span)).lines() == 0);
+    return reading;
+  }
+
+  /** The last part that has the line decides. An unchanged failure is noted in the reading. */
+  private boolean isLeft(long line, Reading reading, boolean mayRetry) {
+    for (int at = reading.known.size() - 1; at >= 0; at--) {
+      Part part = reading.known.get(at);
+      if (part.covers(line)) {
+        Long failedAs = ledger.failuresOf(part).get(line);
+        if (failedAs == null || failedAs != digestAt(line)) {
+          return failedAs != null;
+        }
+        boolean retries = mayRetry && (occasion.retries || part.code() != occasion.code);
+        (retries ? reading.retried : reading.failedEarlier).add(line);
+        return retries;
+      }
+    }
+    return true;
+  }
+
+  private void requireNoOverlap(Reading reading) {
+    Map<Long, List<Familiar>> suspects =
+        tally
+            .familiarIn(reading.rest)
+            .filter(line -> !reading.retried.contains(line.number()))
+            .collect(groupingBy(Familiar::content));
+    if (suspects.isEmpty()) {
+      return;
+    }
+    NavigableSet<Long> repeated = new TreeSet<>();
+    for (Part part : ledger.files().stream().flatMap(List::stream).toList()) {
+      // Where the file has all of a part in place, the same call on another line is another write.
+      boolean isInPlace = matches(part);
+      Job ran = new Job(List.of(part), ledger);
+      part.fingerprints().stream()
+          .flatMap(content -> suspects.getOrDefault(content, List.of()).stream())
+          .map(Familiar::number)
+          .filter(line -> !isInPlace || ran.runs(line))
+          .forEach(repeated::add);
+    }
+    if (!repeated.isEmpty()) {
+      throw new IllegalArgumentException(
+          ("an earlier file had its line %d, and at least %,d of its lines in all, but it is not"
+                  + " that file. There, only lines that were named as bad may change, and new ones"
+                  + " go at the end. To drop a line, leave it blank. If these are new writes,"
+                  + " though they look the same, use --as-new")
+              .formatted(repeated.first(), repeated.size()));
+    }
+  }
+
+  private Part partOf(Reading reading) {
+    long sum = tally.totalOf(reading.rest).digest();
+    List<Part> known = reading.known;
+    int generation = known.isEmpty() ? ledger.generation() : known.get(0).generation();
+    return new Part(
+        known.isEmpty() ? Line.mix(sum, generation) : known.get(0).file(),
+        generation,
+        known.size(),
+        reading.rest,
+        sum,
+        tally.fingerprintsOf(reading.rest),
+        occasion.wallMillis,
+        occasion.code);
   }
 }

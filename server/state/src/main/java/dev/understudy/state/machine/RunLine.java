@@ -1,6 +1,7 @@
 package dev.understudy.state.machine;
 
 import dev.understudy.api.Rows;
+import dev.understudy.protocol.wire.Codec;
 import dev.understudy.service.rows.KeyedStore;
 import dev.understudy.service.rows.SystemRows;
 import java.nio.ByteBuffer;
@@ -10,8 +11,27 @@ import java.nio.ByteBuffer;
  * is empty.
  *
  * @param previous the number of the partition's line before it, or 0
+ * @param madeMillis when the line counts as made, or {@link #UNDATED}
  */
-public record RunLine(long job, long previous, long number, byte[] call) implements SystemCommand {
+public record RunLine(long job, long previous, long number, byte[] call, long madeMillis)
+    implements SystemCommand {
+  /** Release 0.7 sends and logs no time. */
+  public static final long UNDATED = Long.MAX_VALUE;
+
+  static final Codec<RunLine> CODEC =
+      Codec.of(
+          (line, out) -> {
+            out.putSigned(line.job).putSigned(line.previous).putSigned(line.number);
+            out.putBytes(line.call).putSigned(line.madeMillis);
+          },
+          in ->
+              new RunLine(
+                  in.getSigned(),
+                  in.getSigned(),
+                  in.getSigned(),
+                  in.getBytes(),
+                  in.remaining() > 0 ? in.getSigned() : UNDATED));
+
   @Override
   public boolean claim(KeyedStore store) {
     return pass(store, false);

@@ -51,6 +51,7 @@ public sealed interface SystemCommand
         ListImports,
         RunLine,
         ReadLines,
+        ListLineJobs,
         MirrorStep,
         ReadStaged,
         Transition,

@@ -3,7 +3,9 @@ package dev.understudy.state.imports;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import dev.understudy.state.machine.NoteImports.Note;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,8 +17,16 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** A file is words here. "?" is a bad line, "_" a blank one, and the call of "!x" fails. */
 class SurveyTest {
-  private final Ledger ledger = new Ledger();
+  private final List<Note> notes = new ArrayList<>();
   private final Map<Long, Long> passed = new HashMap<>();
+  private final Map<String, Long> madeMillis = new HashMap<>();
+  private long nowMillis;
+  private long code;
+  private boolean isDeclaredNew;
+  private boolean retries;
+
+  /** Whether calls no longer fail. */
+  private boolean isMended;
 
   private String run(String file) {
     return String.join(" ", run(List.of(file.split(" ")), false, Integer.MAX_VALUE));
@@ -24,7 +34,13 @@ class SurveyTest {
 
   /** Returns the lines that took effect, and is interrupted after so many calls. */
   private List<String> run(List<String> words, boolean startsOver, int calls) {
-    Survey survey = new Survey(ledger);
+    Ledger ledger = new Ledger();
+    notes.forEach(ledger::add);
+    if (startsOver) {
+      ledger.startOver();
+    }
+    Survey survey =
+        new Survey(ledger, new Survey.Occasion(++nowMillis, code, isDeclaredNew, retries));
     List<Line> lines = new ArrayList<>();
     for (int at = 0; at < words.size(); at++) {
       if (words.get(at).equals("?")) {
@@ -34,10 +50,8 @@ class SurveyTest {
         survey.add(lines.get(lines.size() - 1));
       }
     }
-    Survey.Plan plan = survey.finish(startsOver);
-    if (plan.newPart() != null) {
-      ledger.add(Ledger.noteOf(plan.newPart()));
-    }
+    Survey.Plan plan = survey.finish();
+    notes.addAll(ledger.planned());
     List<String> applied = new ArrayList<>();
     for (Survey.Job job : plan.jobs()) {
       for (Line line : lines) {
@@ -45,10 +59,11 @@ class SurveyTest {
         if (job.runs(line.number()) && isNext && calls-- > 0) {
           passed.put(job.part.job(), line.number());
           String word = words.get((int) line.number() - 1);
-          if (word.startsWith("!")) {
-            ledger.add(Ledger.noteOfFailure(job.part, line));
+          if (word.startsWith("!") && !isMended) {
+            notes.add(Ledger.noteOfFailure(job.part, line));
           } else {
             applied.add(word);
+            madeMillis.put(word, job.madeMillis(line.number()));
           }
         }
       }
@@ -79,13 +94,78 @@ class SurveyTest {
     assertRefused("a b ? c");
     assertEquals("x", run("a b x c d"));
     assertRefused("a b y c d");
-    assertRefused("a b ? c d");
+    assertEquals("", run("a b ? c d"));
+    assertRefused("a b ? c d e");
   }
 
   @Test
-  void anotherFileIsNewThoughItSharesALine() {
+  void aFileThatSharesALineRunsOnlyOnceItIsDeclaredNew() {
     assertEquals("a b c", run("a b c"));
+    assertRefused("a y z");
+    isDeclaredNew = true;
     assertEquals("a y z", run("a y z"));
+    assertEquals("", run("a y z"));
+    isDeclaredNew = false;
+    assertEquals("", run("a y z"));
+  }
+
+  @Test
+  void anAppendedLineMayBeLikeOneOfItsOwnFile() {
+    assertEquals("a b", run("a b"));
+    assertEquals("a", run("a b a"));
+  }
+
+  @Test
+  void theLinesOfLaterPartsAreKnownToo() {
+    assertEquals("a", run("a"));
+    assertEquals("b c d", run("a b c d"));
+    assertRefused("c new");
+    assertEquals("", run("a"));
+  }
+
+  @Test
+  void noCopyOfAnEndOrOfAStretchOfALargeFilePasses() {
+    int lines = 20 * Fingerprints.MOST + 7;
+    List<String> file = IntStream.range(0, lines).mapToObj(at -> "" + at).toList();
+    assertEquals(lines, run(file, false, lines).size());
+    List<String> shuffled = new ArrayList<>(file.subList(5000, 9000));
+    Collections.shuffle(shuffled, new Random(1));
+    List<List<String>> copies =
+        new ArrayList<>(List.of(file.subList(0, 1), file.subList(lines - 1, lines), shuffled));
+    for (int from = 1000; from < 1040; from++) {
+      copies.add(file.subList(from, from + lines / 4096));
+    }
+    for (List<String> copy : copies) {
+      assertThrows(IllegalArgumentException.class, () -> run(copy, false, 0));
+    }
+  }
+
+  @Test
+  void startingOverWithItsBeginningDoesNotRepeatAFile() {
+    assertEquals("a b c", run("a b c"));
+    assertEquals(List.of("a"), run(List.of("a"), true, 1));
+    assertRefused("a b c");
+  }
+
+  @Test
+  void aFailedLineRunsAgainWithOtherCodeOrOnRequestAndKeepsItsDate() {
+    assertEquals("a c", run("a !b ? !d c"));
+    code++;
+    assertEquals("", run("a !b ? !d c"));
+    isMended = true;
+    assertEquals("", run("a !b ? !d c"));
+    code++;
+    assertEquals("!b x !d e", run("a !b x !d c e"));
+    assertEquals(Map.of("a", 1L, "c", 1L, "!b", 1L, "x", 1L, "!d", 1L, "e", 4L), madeMillis);
+    code++;
+    assertEquals("", run("a !b x !d c e"));
+
+    isMended = false;
+    assertEquals("p", run("p !q"));
+    isMended = true;
+    retries = true;
+    assertEquals("!q", run("p !q"));
+    assertEquals("", run("p !q"));
   }
 
   @Test
@@ -128,6 +208,7 @@ class SurveyTest {
       for (int more = random.nextInt(6); more > 0; more--) {
         file.add(random.nextInt(6) == 0 ? "_" : anyLine(random));
       }
+      code += random.nextInt(2);
       boolean ends = round == 7 || random.nextBoolean();
       applied.addAll(run(file, false, ends ? Integer.MAX_VALUE : random.nextInt(5)));
       for (int at = 0; at < file.size() && round < 7; at++) {
