@@ -57,6 +57,31 @@ class HeldBackHeapTest {
     }
   }
 
+  @Test
+  void soItDoesWithTheStreamOfThatHeap() {
+    try (HeapRig rig = HeapRig.inStreams(Services.bind(KeepingHeap.class), 12)) {
+      rig.restartAll(lastOf(KeepingHeap.class));
+      List<String> keys = LongStream.range(0, 40).mapToObj(each -> "k" + each).toList();
+      keys.forEach(key -> rig.call("add", key, "abc"));
+      List<Object> before = keys.stream().map(key -> rig.call("all", key)).toList();
+      Service both = lastOf(KeepingHeap.class, ThrowingHeap.class);
+      rig.restartAll(both);
+      BoundService only = Services.bind(ThrowingHeap.class);
+      rig.nodes.get(0).wipe();
+      rig.start(0, new Versions(List.of(2L), 2, version -> only, () -> {}));
+      rig.run(10);
+      rig.awaitWhole();
+      rig.nodes.get(1).kill();
+      rig.nodes.get(2).kill();
+      rig.run(4);
+      rig.start(1, both);
+      rig.start(2, both);
+      rig.run(10);
+
+      assertEquals(before, keys.stream().map(key -> rig.call("all", key)).toList());
+    }
+  }
+
   static final class ThrowingHeap extends Keeping implements HeapState<Page> {
     @Override
     public void load(Page saved) {

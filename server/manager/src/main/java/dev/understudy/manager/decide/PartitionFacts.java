@@ -142,10 +142,17 @@ final class PartitionFacts {
     return !NodeIds.isLogKeeper(node) && hasPassed(failedTakeovers.untilNanos(draft, node), draft);
   }
 
-  /** False if the node has said that it has no code which can load the partition's state. */
+  /** False if the node has said that it has no code which can load some partition's state. */
   boolean canRun(Draft draft, int node) {
     ReportMessage.Report report = fleet.view(node).report();
-    return report == null || !report.holdbacks().contains(new Holdback(draft.partition, false));
+    if (report != null) {
+      for (Holdback each : report.holdbacks()) {
+        if (!each.canRun() && state.numberOf(each.partition()) == draft.partition) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   void onFailedToFollow(Draft draft, int node) {

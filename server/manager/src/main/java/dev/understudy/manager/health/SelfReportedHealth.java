@@ -108,7 +108,7 @@ public final class SelfReportedHealth {
     }
     report.holdbacks().stream()
         .filter(each -> !each.canRun())
-        .forEach(each -> agenda.review(each.partition()));
+        .forEach(each -> agenda.review(fleet.state.numberOf(each.partition())));
     view.report = report;
     view.reportedNanos = now;
   }
