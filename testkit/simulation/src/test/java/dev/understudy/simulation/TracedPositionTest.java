@@ -3,10 +3,13 @@ package dev.understudy.simulation;
 import static dev.understudy.simulation.RestoredManagersTest.stopCleanly;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
@@ -16,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -46,6 +50,35 @@ class TracedPositionTest {
     assertEquals(!restored, isHeldAfter(cold, restored, restarts, 0));
   }
 
+  @Test
+  void aHandoverBeforeAFullRestartCastsNoDoubtInAStream() {
+    try (Story story =
+        Story.withSmallLog(1, "disk", "4KB", "fleet.partitions", 6, "settings.streams", 6)) {
+      Runnable writeAll =
+          () ->
+              DamagedRowsTest.USERS.forEach(
+                  user -> story.client.send("append", user, "x").result());
+      writeAll.run();
+      List<Config> saved = story.configs().toList();
+      story.stop(0, Machine::kill);
+      writeAll.run();
+      story.start(0);
+      story.await(() -> story.configs().anyMatch(each -> each.primary().node() == 0));
+      story.run(ofSeconds(5));
+      writeAll.run();
+      story.cluster.nodes.forEach(host -> host.hold(Machine::kill));
+      story.cluster.nodes.forEach(Host::release);
+      writeAll.run();
+      story.run(ofSeconds(5));
+
+      List<Config> now = story.configs().toList();
+      for (int partition = 0; partition < 6; partition++) {
+        Position position = new Position(2, saved.get(partition).term());
+        assertTrue(holds(story, now.get(partition), position), "partition " + partition);
+      }
+    }
+  }
+
   private static boolean isHeldAfter(boolean cold, boolean restored, int restarts, int streams) {
     try (Story story = Story.withSmallLog(1, "disk", "4KB", "settings.streams", streams)) {
       List<Host> hosts =
@@ -72,7 +105,7 @@ class TracedPositionTest {
         story.run(ofSeconds(3));
       }
       story.run(ofSeconds(5));
-      return holds(story, saved);
+      return holds(story, story.config(), saved);
     }
   }
 
@@ -89,7 +122,7 @@ class TracedPositionTest {
     IntStream.range(0, writes).forEach(write -> story.client.append("x".repeat(200)));
   }
 
-  private static boolean holds(Story story, Position position) {
+  private static boolean holds(Story story, Config config, Position position) {
     List<LogMessage> answers = new ArrayList<>();
     Channel.Handler<LogMessage> handler =
         new Channel.Handler<>() {
@@ -103,8 +136,11 @@ class TracedPositionTest {
         };
     new Switchboard(story.client.env, 0, Member.NOBODY)
         .connect(
-            story.node(story.primary()).address(), Hello.Purpose.LOGS, LogMessage.CODEC, handler)
-        .send(new LogMessage.Trace(1, 0, position));
+            story.node(NodeIds.machine(config.primary().node())).address(),
+            Hello.Purpose.LOGS,
+            LogMessage.CODEC,
+            handler)
+        .send(new LogMessage.Trace(1, config.partitions().first(), position));
     story.await(() -> !answers.isEmpty());
     return ((LogMessage.Traced) answers.get(0)).holds();
   }

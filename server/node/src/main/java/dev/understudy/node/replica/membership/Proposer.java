@@ -110,7 +110,18 @@ public final class Proposer {
 
   /** Whether the managers know all that this term has to tell them of its start. */
   public boolean hasNothingToReport() {
-    return unreported.isEmpty();
+    return unreported.isEmpty() && !isFloorBehind();
+  }
+
+  /**
+   * A later restart would report this term as an opening, though it lost nothing. A stream's
+   * partitions note where they stood only before the openings that are known when they are written.
+   */
+  private boolean isFloorBehind() {
+    Config config = replica.config();
+    return config.stream() != null
+        && primary.firstIndex() > 1
+        && config.evidence().floor().term() < primary.term;
   }
 
   /** The life on that node that the outstanding proposal would make a member. */
@@ -187,7 +198,7 @@ public final class Proposer {
         return false;
       }
     }
-    return unreported.isEmpty();
+    return hasNothingToReport();
   }
 
   /** The followers that should be members, or null if no set that could commit is in sight. */
@@ -343,7 +354,7 @@ public final class Proposer {
         filled
             || !members.equals(config.members())
             || !config.evidence().vouchers().isEmpty()
-            || !unreported.isEmpty()
+            || !hasNothingToReport()
             || (config.solo() == Config.Solo.OFFERED && !Member.spanTwoMachines(members));
     if (!news || isPaused(Kind.MEMBERS, members)) {
       return;
