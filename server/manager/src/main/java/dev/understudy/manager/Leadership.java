@@ -356,7 +356,7 @@ final class Leadership implements NodeLinks.Listener {
     pusher.onReport(view, report.syncedVersion());
     planner.forgetLoopsBeyond(link);
     operations.onReport(view, report);
-    planner.regroupings().onReport(link);
+    planner.regroupings().onReport(link, report);
     if (state.isLaidOut() && !agenda.isRushed()) {
       link.keepTold(charter());
     }

@@ -54,6 +54,9 @@ public final class EmulatedCluster implements Targets.View {
   /** The nodes that differ from the scenario in these settings, from their next start. */
   final Map<Integer, StateSettings> ownStateSettings = new HashMap<>();
 
+  /** The nodes that have it from their next start, whatever the scenario says. */
+  final Set<Integer> withDiskStore = new TreeSet<>();
+
   /** The nodes that run another service than the scenario's, from their next start. */
   final Map<Integer, Service> ownServices = new HashMap<>();
 
@@ -237,7 +240,9 @@ public final class EmulatedCluster implements Targets.View {
       machine.setColdReads(coldNanos);
     }
     machine.certify(new Identity(Rights.NODE, NodeIds.machine(options.node())));
-    boolean onDisk = scenario.settings().text("store", "disk").equals("disk");
+    boolean onDisk =
+        scenario.settings().text("store", "disk").equals("disk")
+            || withDiskStore.contains(NodeIds.machine(options.node()));
     Service own = ownServices.get(NodeIds.machine(options.node()));
     Service service = own == null ? processObserver.service(machine) : own;
     Node node =

@@ -389,7 +389,7 @@ class DamagedRowsTest {
     return saved;
   }
 
-  private static void assertLogIsShort(Story story, int node) {
+  static void assertLogIsShort(Story story, int node) {
     long logBytes =
         story.node(node).drive().list().entrySet().stream()
             .filter(file -> file.getKey().startsWith("log-"))

@@ -10,9 +10,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.client.Outcome;
 import dev.understudy.emulator.Machine;
 import dev.understudy.marks.ExpectedToFail;
+import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -106,6 +108,45 @@ class DamagedStreamsTest {
   void requestIdsThatTheLastMemberHasLostStopOnlyTheirPartition() {
     // The first block of a file has the ids of its lowest partition.
     assertFewPartitionsStop(length -> 10);
+  }
+
+  @Test
+  void idsThatEveryMemberHasLostKeepNoOtherPartitionFromBeingTrimmedOrCopied() {
+    try (Story story = story()) {
+      story.run(ofSeconds(70));
+      for (int node : NODES) {
+        story.stop(node, Machine::kill);
+        var drive = DamagedRowsTest.harmed(story, node);
+        DamagedRowsTest.runsOn(drive).forEach(file -> drive.flipBit(file, 10));
+        DamagedRowsTest.dropParity(drive);
+      }
+      NODES.forEach(story::start);
+      IntStream.range(0, 100).forEach(number -> story.client.send("list", "busy" + number, 1));
+      story.run(ofSeconds(70));
+
+      Config sound =
+          story.configs().max(Comparator.comparing(Config::partitionCount)).orElseThrow();
+      assertTrue(sound.partitionCount() > 20 && sound.partitionCount() < 40, sound.name());
+      List<String> users =
+          IntStream.range(0, 400)
+              .mapToObj(number -> "later" + number)
+              .filter(user -> story.config(user).partition() == sound.partition())
+              .toList();
+      users.forEach(user -> story.client.send("append", user, "y".repeat(2000)).result());
+      story.run(ofSeconds(25));
+      NODES.forEach(node -> DamagedRowsTest.assertLogIsShort(story, node));
+      story.wipe(0);
+      story.start(0);
+      story.run(ofSeconds(5));
+      story.await(() -> story.config(users.get(0)).isComplete(0));
+
+      new StoryOperator(story)
+          .ask(new OperatorMessage.Resume(-1, true), OperatorMessage.Progress.class);
+      story.run(ofSeconds(11));
+      for (int number = 0; number < 100; number++) {
+        assertEquals(2L, story.client.send("append", "busy" + number, "resumed").result());
+      }
+    }
   }
 
   @Test

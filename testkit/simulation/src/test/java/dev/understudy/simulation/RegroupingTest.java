@@ -438,7 +438,50 @@ class RegroupingTest {
   }
 
   @Test
-  void aPartitionThatIsDamagedOnEveryMemberIsDividedOut() {
+  void nothingIsGatheredWhileANodeWithTheMemoryStoreIsDown() {
+    try (Story story = story(60, 0, "fleet.nodes", 4, "settings.store", "memory")) {
+      for (int node : NODES) {
+        story.wipe(node);
+        story.cluster.withDiskStore.add(node);
+        story.start(node);
+        story.run(ofSeconds(5));
+        awaitAllWhole(story);
+      }
+      appendToAll(story, 1);
+      story.stop(3, Machine::kill);
+
+      story.run(ofSeconds(20));
+
+      assertEquals(60, sizes(story).size());
+      story.start(3);
+      awaitAllWhole(story);
+      appendToAll(story, 2);
+    }
+  }
+
+  @Test
+  void aLeaderWithoutAMajorityEndsNoLog() {
+    try (Story story = story(1200, 0)) {
+      story.await(() -> sizes(story).size() < 1200);
+      story.run(Duration.ofMillis(50));
+      long ends = story.count(Seen.sent(ReportMessage.End.class));
+      List<Machine> followers =
+          story.managers().stream()
+              .filter(each -> story.count(Seen.sent(ReportMessage.End.class).on(each)) == 0)
+              .toList();
+      followers.forEach(Machine::pause);
+
+      story.run(ofSeconds(3));
+
+      assertEquals(ends, story.count(Seen.sent(ReportMessage.End.class)));
+      appendToAll(story, 1);
+      followers.forEach(Machine::resume);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aPartitionThatIsDamagedOnEveryMemberIsDividedOut(int regroup) {
     try (Story story =
         DamagedRowsTest.storyWithColdRows(
             "fleet.partitions",
@@ -446,7 +489,7 @@ class RegroupingTest {
             "settings.streams",
             3,
             "settings.regroup",
-            1,
+            regroup,
             "fleet.nodes",
             3)) {
       NODES.forEach(node -> DamagedRowsTest.spoil(story, node, "u7", false));

@@ -61,6 +61,8 @@ public final class Regroupings {
     final ArrayDeque<Shares.Wish> wishes = new ArrayDeque<>();
     final Map<Integer, Proposal> ends = new TreeMap<>();
     boolean isAsked;
+
+    /** It is the greatest number while a commit is awaited. */
     long dueNanos;
   }
 
@@ -85,8 +87,10 @@ public final class Regroupings {
     return facts.agenda.now() < busyUntilNanos;
   }
 
-  public void onReport(NodeLink link) {
-    if (isOn && state.isLaidOut() && state.level() >= Levels.THIRD && !link.life().isLogKeeper()) {
+  /** Without the setting, only a stream that has a damaged partition is divided. */
+  public void onReport(NodeLink link, ReportMessage.Report report) {
+    boolean isDue = isOn || (state.hasStreams() && !report.stopped().isEmpty());
+    if (isDue && state.isLaidOut() && state.level() >= Levels.THIRD && !link.life().isLogKeeper()) {
       link.send(new ReportMessage.AskLoads());
     }
   }
@@ -101,10 +105,10 @@ public final class Regroupings {
             .mapToObj(state::config)
             .filter(config -> config.primary().equals(view.life()) && isFree(config))
             .toList();
-    List<Shares.Wish> wishes = shares.wishes(view, free);
+    List<Shares.Wish> wishes = isOn ? shares.wishes(view, free) : shares.divisionsOut(view, free);
     if (!wishes.isEmpty()) {
       busyUntilNanos = facts.agenda.now() + LULL_NANOS;
-    } else if (facts.agenda.rarely("manager: streams are regrouped for no reason")) {
+    } else if (isOn && facts.agenda.rarely("manager: streams are regrouped for no reason")) {
       wishes = shares.anyWish(view, free);
     }
     if (!wishes.isEmpty()) {
@@ -161,12 +165,18 @@ public final class Regroupings {
 
   private void act(Turns turns, Round round) {
     long now = facts.agenda.now();
-    if (!turns.isAsked) {
+    if (turns.dueNanos == Long.MAX_VALUE) {
+      return;
+    } else if (!turns.isAsked) {
       while (!turns.wishes.isEmpty() && !stands(turns.wishes.element(), round)) {
         turns.wishes.remove();
       }
       if (!turns.wishes.isEmpty() && now >= turns.dueNanos) {
-        ask(turns);
+        // A primary serves nothing from its end to the decision, so this leader must have a
+        // majority.
+        turns.dueNanos = Long.MAX_VALUE;
+        round.mustCommit = true;
+        round.afterCommit.add(() -> ask(turns));
       }
       return;
     }
@@ -201,6 +211,7 @@ public final class Regroupings {
 
   private boolean stands(Shares.Wish wish, Round round) {
     return mayRegroup()
+        && (state.hasStreams() || (round.batch.nodes.isEmpty() && shares.haveAllTheDiskStore()))
         && wish.parents().stream()
             .allMatch(each -> isFree(each) && !round.changes(each.partition()))
         && wish.parents().get(0).members().stream()

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
@@ -54,7 +55,7 @@ final class Shares {
   private long fleetRequests;
 
   private long wholeUntilNanos;
-  private boolean canAllHoldStreams;
+  private boolean haveAllTold;
 
   /** Those parents are to end, and each set of their partitions is to become a stream. */
   record Wish(List<Config> parents, List<PartitionRanges> children) {}
@@ -135,15 +136,14 @@ final class Shares {
   List<Wish> wishes(NodeView view, List<Config> free) {
     sumUp();
     Led led = byNode.get(view.node());
-    if (led == null || !canAllHoldStreams) {
+    if (led == null || !haveAllTold) {
       return List.of();
     }
-    List<Wish> wishes = new ArrayList<>();
+    List<Wish> wishes = divisionsOut(view, free);
     Map<Kin, List<Config>> small = new LinkedHashMap<>();
     for (Config config : free) {
       Seen seen = led.streams.get(config.partition());
       if (seen != null && !seen.lost.isEmpty()) {
-        divideOut(config, seen.lost, wishes);
         continue;
       }
       double share = shareOf(amountOf(config, led));
@@ -171,7 +171,7 @@ final class Shares {
   List<Wish> anyWish(NodeView view, List<Config> free) {
     sumUp();
     Led led = byNode.get(view.node());
-    if (free.isEmpty() || led == null || !canAllHoldStreams) {
+    if (free.isEmpty() || led == null || !haveAllTold) {
       return List.of();
     }
     Random dice = new Random(facts.state.version() * 0x9E3779B97F4A7C15L + view.node());
@@ -189,12 +189,33 @@ final class Shares {
   /**
    * A partition that no member can go on with would keep the others from being trimmed or copied.
    */
-  private static void divideOut(Config config, List<Integer> lost, List<Wish> wishes) {
-    PartitionRanges bad = config.partitions().filter(lost::contains);
-    PartitionRanges good = config.partitions().filter(each -> !lost.contains(each));
-    if (bad != null && good != null) {
-      wishes.add(0, new Wish(List.of(config), List.of(good, bad)));
+  List<Wish> divisionsOut(NodeView view, List<Config> free) {
+    Led led = Objects.requireNonNull(byNode.get(view.node()));
+    List<Wish> wishes = new ArrayList<>();
+    for (Config config : free) {
+      Seen seen = led.streams.get(config.partition());
+      if (seen != null && !seen.lost.isEmpty()) {
+        PartitionRanges bad = config.partitions().filter(seen.lost::contains);
+        PartitionRanges good = config.partitions().filter(each -> !seen.lost.contains(each));
+        if (bad != null && good != null) {
+          wishes.add(new Wish(List.of(config), List.of(good, bad)));
+        }
+      }
     }
+    return wishes;
+  }
+
+  /**
+   * Only such a node tells its loads. One that is down counts too, since the first stream would
+   * lock it out with its data.
+   */
+  boolean haveAllTheDiskStore() {
+    return facts.fleet.views().stream().allMatch(this::hasTold);
+  }
+
+  private boolean hasTold(NodeView view) {
+    Led led = byNode.get(view.node());
+    return led != null && led.life.equals(view.life());
   }
 
   private static Wish evenly(List<Config> parents, int children) {
@@ -259,16 +280,16 @@ final class Shares {
     byNode.keySet().removeIf(node -> facts.fleet.find(node) == null);
     long bytes = 0;
     wholeOfNodes = 0;
-    canAllHoldStreams = true;
+    haveAllTold = true;
     for (NodeView view : facts.fleet.views()) {
       Led led = byNode.get(view.node());
       wholeOfNodes += view.record().draining() ? 0 : 1;
-      if (view.health().isAlive()) {
-        canAllHoldStreams &= led != null && led.life.equals(view.life());
+      if (view.health().isAlive() || !facts.state.hasStreams()) {
+        haveAllTold &= hasTold(view);
         bytes += led == null ? 0 : led.bytes;
       }
     }
-    canAllHoldStreams &= wholeOfNodes > 0;
+    haveAllTold &= wholeOfNodes > 0;
     whole =
         new Amount(
             facts.state.plan().partitions(), 1, Math.max((double) bytes, FEW_BYTES * wholeOfNodes));

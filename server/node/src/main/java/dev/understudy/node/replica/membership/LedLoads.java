@@ -108,10 +108,11 @@ public final class LedLoads {
   /** Only a term that has committed knows where its log may end. */
   private boolean mayEnd(Primary primary) {
     Replica replica = primary.replica;
+    Stop stop = replica.state.stop();
     return primary.isServing()
         && primary.followers.areSettled()
         && replica.state.appliedIndex() >= primary.firstIndex()
-        && !Stop.isWhole(replica.state.stop())
+        && (stop == null || !Stop.isWhole(stop) || stop.onlyPartitions() > 0)
         && states.mayEnd(replica.partition);
   }
 }
