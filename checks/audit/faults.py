@@ -219,7 +219,7 @@ class Faults(Injector):
         time.sleep(1)
         self.cluster.await_whole()
         # A stream would leave the slow node out, and then owe nothing to its disk. It cannot without the managers.
-        stopped = self.cluster.managers if {"streams", "regroup"} & self.cluster.settings.keys() else []
+        stopped = self.cluster.managers if self.cluster.settings.get("leave_out") == "true" else []
         self.cluster.send(signal.SIGSTOP, stopped)
         self.cluster.impose([repaired], sync_nanos=50_000_000)
         time.sleep(0.3)

@@ -11,19 +11,25 @@ import dev.understudy.env.Connection;
  * @param suspicionNanos the silence after which a node complains of a peer that is often late
  * @param diskStallNanos how long a change may wait for its sync before a node gives up its roles,
  *     if some peer's disk does much better. A third of it is enough if most do.
+ * @param leavesOut whether a stream goes on without a member that is only late. Beside a rack that
+ *     keeps pausing, the p99 is then 25 to 62 ms in place of 114 to 169. It is off because those
+ *     writes are acknowledged on two disks while three nodes are up, and mere noise does that to 10
+ *     to 29% of them. Turn it on where short waits matter more than surviving two failures at once.
+ *     See the journal's leaving-backups-out.md.
  */
 public record Timing(
     long heartbeatNanos,
     long leaseNanos,
     long graceNanos,
     long suspicionNanos,
-    long diskStallNanos) {
+    long diskStallNanos,
+    boolean leavesOut) {
 
   /** A restarted node has forgotten its grants, so it assumes this grace. */
   public static final long MAX_GRACE_NANOS = 2_000_000_000L;
 
   public static final Timing DEFAULTS =
-      new Timing(50_000_000L, 120_000_000L, 144_000_000L, 700_000_000L, 1_500_000_000L);
+      new Timing(50_000_000L, 120_000_000L, 144_000_000L, 700_000_000L, 1_500_000_000L, false);
 
   public Timing {
     require(heartbeatNanos >= 2_000_000, "the heartbeat must be at least 2 ms");

@@ -26,7 +26,8 @@ public final class Tuning {
         lease,
         settings.number("grace", lease + lease / 5),
         settings.number("suspicion", usual.suspicionNanos()),
-        settings.number("disk_stall", usual.diskStallNanos()));
+        settings.number("disk_stall", usual.diskStallNanos()),
+        settings.flag("leave_out", usual.leavesOut()));
   }
 
   /** The tail and the cache keep their proportions to the sizes that can be set. */

@@ -19,7 +19,16 @@ import org.junit.jupiter.api.Test;
 /** A stream's writes do not wait for a backup that is later than another. */
 class LaggingBackupTest {
   private final Story story =
-      new Story(1, "settings.store", "disk", "fleet.partitions", 12, "settings.streams", 3);
+      new Story(
+          1,
+          "settings.store",
+          "disk",
+          "fleet.partitions",
+          12,
+          "settings.streams",
+          3,
+          "settings.leave_out",
+          true);
   private final TimedWrites writes = new TimedWrites(story);
   private int primary;
   private int first;

@@ -27,7 +27,9 @@ class LastingLatenessTest {
             "fleet.partitions",
             24,
             "settings.streams",
-            12)) {
+            12,
+            "settings.leave_out",
+            true)) {
       writeFor(story, ofSeconds(3));
       story.node(SICK).degradeNetwork(0.05, Duration.ZERO);
 

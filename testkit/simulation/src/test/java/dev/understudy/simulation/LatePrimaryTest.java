@@ -16,7 +16,16 @@ import org.junit.jupiter.api.Test;
 /** A stream's primary that both backups find late is replaced without its help. */
 class LatePrimaryTest {
   private final Story story =
-      new Story(1, "settings.store", "disk", "fleet.partitions", 12, "settings.streams", 3);
+      new Story(
+          1,
+          "settings.store",
+          "disk",
+          "fleet.partitions",
+          12,
+          "settings.streams",
+          3,
+          "settings.leave_out",
+          true);
   private final TimedWrites writes = new TimedWrites(story);
   private int primary;
 
@@ -56,7 +65,9 @@ class LatePrimaryTest {
             "settings.streams",
             3,
             "settings.lease",
-            "1s")) {
+            "1s",
+            "settings.leave_out",
+            true)) {
       TimedWrites timed = new TimedWrites(leased);
       timed.longestFor(ofSeconds(6));
       leased.node(leased.primary()).pause();
@@ -76,7 +87,9 @@ class LatePrimaryTest {
             "fleet.partitions",
             48,
             "settings.streams",
-            24)) {
+            24,
+            "settings.leave_out",
+            true)) {
       wide.run(ofSeconds(6));
       wide.node(0).pause();
       wide.run(ofMillis(330));
@@ -89,7 +102,16 @@ class LatePrimaryTest {
   @Test
   void backupsThatLeadNothingFindSlowLinksToo() {
     try (Story single =
-        new Story(1, "settings.store", "disk", "fleet.partitions", 12, "settings.streams", 1)) {
+        new Story(
+            1,
+            "settings.store",
+            "disk",
+            "fleet.partitions",
+            12,
+            "settings.streams",
+            1,
+            "settings.leave_out",
+            true)) {
       TimedWrites timed = new TimedWrites(single);
       timed.longestFor(ofSeconds(6));
       single.node(single.primary()).degradeNetwork(0, ofMillis(130));

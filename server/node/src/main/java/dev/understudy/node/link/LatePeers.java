@@ -1,9 +1,11 @@
 package dev.understudy.node.link;
 
 import dev.understudy.node.Timing;
+import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.wire.Levels;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the peers that writes should not wait for, and tells the others. One end of a link cannot
@@ -24,14 +26,16 @@ public final class LatePeers {
     private double leastLagNanos;
     private boolean isSluggish;
     private boolean isLate;
-    private List<Integer> told = List.of();
+    private @Nullable List<Integer> told;
     private List<Integer> heard = List.of();
+    private @Nullable Rack rack;
 
     void onOpen(Timing timing) {
       usualLagNanos = (double) timing.hiccupNanos();
       leastLagNanos = leastLagNanos == 0 ? usualLagNanos : leastLagNanos;
-      told = List.of();
+      told = timing.leavesOut() ? null : List.of();
       heard = List.of();
+      rack = null;
     }
 
     boolean isLate() {
@@ -54,6 +58,21 @@ public final class LatePeers {
   /** Whether it is late for more than its present silence, which may be a single pause. */
   public boolean isLasting(Link link) {
     return link.isLate() && (link.isLossy() || isHabit(link));
+  }
+
+  /**
+   * Whether copies here and on that peer alone would span two zones, and two racks, if they do so
+   * together with the late one.
+   */
+  public boolean isAsFar(Link other, Link late) {
+    Rack own = links.managers.rack();
+    Rack others = other.timeliness.rack;
+    Rack lates = late.timeliness.rack;
+    if (others == null || lates == null) {
+      return false;
+    }
+    return others.zone() != own.zone()
+        || (lates.zone() == own.zone() && (!others.equals(own) || lates.equals(own)));
   }
 
   private boolean isHabit(Link link) {
@@ -80,9 +99,10 @@ public final class LatePeers {
     late = found;
     if (links.switchboard.level() >= Levels.THIRD) {
       for (Link link : links.all()) {
-        if (link.isUp() && !link.timeliness.told.equals(late)) {
+        if (link.isUp() && !late.equals(link.timeliness.told)) {
           link.timeliness.told = late;
-          link.send(new PeerMessage.Late(late));
+          link.send(
+              new PeerMessage.Late(late, links.timing.leavesOut() ? links.managers.rack() : null));
         }
       }
     }
@@ -135,6 +155,7 @@ public final class LatePeers {
 
   void onHeard(Link link, PeerMessage.Late word) {
     link.timeliness.heard = word.peers();
+    link.timeliness.rack = word.rack();
     links.listener.onLatePeers();
   }
 }

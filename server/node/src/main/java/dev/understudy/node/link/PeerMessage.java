@@ -7,6 +7,7 @@ import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Era;
 import dev.understudy.protocol.LogSummary;
 import dev.understudy.protocol.NodeAddress;
+import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.Room;
 import dev.understudy.protocol.Standing;
 import dev.understudy.protocol.wire.AboutPartition;
@@ -116,8 +117,12 @@ public sealed interface PeerMessage {
   /** Asks once for up to so many of the receiver's primaries. It needs the third feature level. */
   record Invitation(int primaries) implements PeerMessage {}
 
-  /** All peers that the sender finds late, whenever that changes. It needs the third level. */
-  record Late(List<Integer> peers) implements PeerMessage {}
+  /**
+   * All peers that the sender finds late, whenever that changes. It needs the third level.
+   *
+   * @param rack the sender's, if it leaves late members out. Each connection then begins with this.
+   */
+  record Late(List<Integer> peers, @Nullable Rack rack) implements PeerMessage {}
 
   /** Between a node that reaches no leader and a peer that does. See {@link GoBetween}. */
   sealed interface OfManagers extends PeerMessage {}

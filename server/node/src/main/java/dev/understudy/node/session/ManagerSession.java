@@ -164,6 +164,11 @@ public final class ManagerSession implements Managers {
   }
 
   @Override
+  public Rack rack() {
+    return identity.rack();
+  }
+
+  @Override
   public void suspect(List<Suspicion> suspicions, boolean isNews) {
     pendingRequests.suspect(suspicions, isNews);
     plannedStop.onSuspicions(suspicions);

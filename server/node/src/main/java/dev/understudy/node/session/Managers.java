@@ -8,6 +8,7 @@ import dev.understudy.protocol.LaterCalls;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.Proposal;
+import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.Role;
 import dev.understudy.protocol.RoleChange;
 import dev.understudy.protocol.Standby;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's side of its conversation with the managers. It finds the leader and retries. */
 public interface Managers {
+  /** Where the node tells them that it stands. */
+  Rack rack();
+
   /**
    * Replaces the node's complaints. They are repeated until they are replaced.
    *

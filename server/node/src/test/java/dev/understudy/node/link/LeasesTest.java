@@ -70,6 +70,6 @@ class LeasesTest {
   void aGraceTooCloseToTheLeaseIsRefused() {
     assertThrows(
         IllegalArgumentException.class,
-        () -> new Timing(100 * MS, 500 * MS, 520 * MS, 700 * MS, 1500 * MS));
+        () -> new Timing(100 * MS, 500 * MS, 520 * MS, 700 * MS, 1500 * MS, false));
   }
 }

@@ -10,7 +10,7 @@ class SilenceTimeoutTest {
   private static final long MS = 1_000_000;
 
   private static long patience(long... gapsMillis) {
-    Timing timing = new Timing(100 * MS, 0, 0, 700 * MS, 1500 * MS);
+    Timing timing = new Timing(100 * MS, 0, 0, 700 * MS, 1500 * MS, false);
     long[] gaps = Arrays.stream(gapsMillis).map(gap -> gap * MS).toArray();
     return SilenceTimeout.of(gaps, gaps.length, timing) / MS;
   }
@@ -23,7 +23,7 @@ class SilenceTimeoutTest {
 
   @Test
   void deadPeersDoNotHideTheNoise() {
-    Timing timing = new Timing(100 * MS, 0, 0, 700 * MS, 1500 * MS);
+    Timing timing = new Timing(100 * MS, 0, 0, 700 * MS, 1500 * MS, false);
     assertEquals(
         1500 * MS, SilenceTimeout.of(new long[] {500 * MS, SilenceTimeout.DOWN}, 2, timing));
     assertEquals(

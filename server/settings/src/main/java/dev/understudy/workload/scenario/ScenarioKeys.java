@@ -170,6 +170,7 @@ final class ScenarioKeys {
           Map.entry("copysets", whole(0, 1000)),
           Map.entry("streams", whole(0, 1_000_000)),
           Map.entry("regroup", whole(0, 1000)),
+          Map.entry("leave_out", FLAG),
           Map.entry("id_window", time(MILLISECOND)),
           Map.entry("segment_bytes", size(1, 1L << 30)),
           Map.entry("log_bytes", SIZE),

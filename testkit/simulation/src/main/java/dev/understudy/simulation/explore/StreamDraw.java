@@ -14,9 +14,11 @@ final class StreamDraw {
 
   static Scenario addTo(Scenario drawn, long seed) {
     Dice dice = new Dice(SeededRandom.mix(seed, 270));
-    return seed <= ScenarioDraw.LAST_GUARDED_SEED || dice.oneIn(3)
-        ? drawn.with("settings.streams", 0)
-        : withStreams(drawn, dice);
+    if (seed <= ScenarioDraw.LAST_GUARDED_SEED) {
+      return drawn.with("settings.streams", 0);
+    }
+    return (dice.oneIn(3) ? drawn.with("settings.streams", 0) : withStreams(drawn, dice))
+        .with("settings.leave_out", new Dice(SeededRandom.mix(seed, 2701)).oneIn(2));
   }
 
   /**

@@ -60,7 +60,10 @@ public final class Follower {
   /** Whether it is a learner that has been fed without a break since it was a member. */
   public boolean isLeftOut;
 
-  /** Null for a partition that has a log to itself, as a node may have too many to reconfigure. */
+  /**
+   * Null unless it may be left out. A partition that has a log to itself leaves nobody out, as a
+   * node may have too many to reconfigure.
+   */
   final @Nullable AckTimer ackTimer;
 
   public final Primary primary;
@@ -106,7 +109,7 @@ public final class Follower {
     this.member = member;
     this.role = role;
     ackTimer =
-        replica.config().stream() == null
+        replica.config().stream() == null || !replica.node.parts.timing().leavesOut()
             ? null
             : new AckTimer(link.lateness, replica.node.parts.clock());
     if (role == Role.FORMER) {

@@ -39,20 +39,23 @@ public final class LaggingBackups {
     if (learner.ackTimer == null) {
       return false;
     }
+    boolean isSpare = false;
     for (Follower other : primary.followers) {
+      isSpare |= other.role == Follower.Role.MEMBER && isAsFar(other, learner);
       // A new primary may not have timed it yet, where the last one has.
       if (other.role == Follower.Role.MEMBER
           && !other.link.isLate()
+          && isAsFar(other, learner)
           && (learner.link.isLate() || other.link.findsLate(learner.link.peer()))) {
         return true;
       }
     }
-    return !learner.ackTimer.isPrompt();
+    return isSpare && !learner.ackTimer.isPrompt();
   }
 
   /**
    * Takes those that lag out of the members to be. One that was left out may come in for the last,
-   * so that there are never fewer than two whole copies.
+   * so that there are never fewer than two whole copies, nor fewer zones or racks than two.
    */
   public void leaveOut(List<Follower> chosen) {
     for (Follower follower : List.copyOf(chosen)) {
@@ -60,7 +63,7 @@ public final class LaggingBackups {
       if (better != null && (chosen.contains(better) || mayComeIn(better))) {
         chosen.remove(follower);
         follower.candidate = false;
-        if (chosen.stream().noneMatch(LaggingBackups::isAWholeCopy)) {
+        if (chosen.stream().noneMatch(each -> isAWholeCopy(each) && isAsFar(each, follower))) {
           chosen.add(better);
         }
       }
@@ -76,6 +79,7 @@ public final class LaggingBackups {
           && other.ackTimer != null
           && (other.role == Follower.Role.MEMBER || mayComeIn(other))
           && isAWholeCopy(other)
+          && isAsFar(other, follower)
           && other.ackTimer.isPrompt()
           && !other.link.isLossy()
           && ((follower.link.isLate() && !other.link.isLate())
@@ -85,6 +89,10 @@ public final class LaggingBackups {
       }
     }
     return null;
+  }
+
+  private boolean isAsFar(Follower other, Follower late) {
+    return primary.replica.node.links.latePeers.isAsFar(other.link, late.link);
   }
 
   /** A new term may have begun just so that it could do without that node. */

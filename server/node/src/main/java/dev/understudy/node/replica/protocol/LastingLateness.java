@@ -21,7 +21,7 @@ final class LastingLateness {
   }
 
   void onTick(long nowNanos) {
-    if (nowNanos - lookedNanos < StillLate.EVERY_NANOS) {
+    if (!node.parts.timing().leavesOut() || nowNanos - lookedNanos < StillLate.EVERY_NANOS) {
       return;
     }
     lookedNanos = nowNanos;

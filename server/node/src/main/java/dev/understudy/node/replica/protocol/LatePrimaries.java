@@ -37,7 +37,7 @@ final class LatePrimaries {
   }
 
   void review() {
-    if (!node.links.latePeers.areAny()) {
+    if (!node.parts.timing().leavesOut() || !node.links.latePeers.areAny()) {
       return;
     }
     reviewedNanos = node.parts.clock().turnNanos();
@@ -85,6 +85,7 @@ final class LatePrimaries {
         if (link.isWell()
             && !link.isLate()
             && !link.isLossy()
+            && node.links.latePeers.isAsFar(link, late)
             && !link.findsLate(node.self.node())
             && hasCause(late, link, config.isComplete(holder))) {
           return holder;
