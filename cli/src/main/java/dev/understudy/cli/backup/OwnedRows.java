@@ -1,7 +1,9 @@
 package dev.understudy.cli.backup;
 
+import dev.understudy.process.support.Waiting;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.wire.Levels;
+import dev.understudy.service.erasure.Fences;
 import dev.understudy.service.events.EventRows;
 import dev.understudy.service.rows.KeptMessage;
 import dev.understudy.service.rows.SystemGroups;
@@ -67,9 +69,11 @@ public final class OwnedRows {
             });
   }
 
+  /** Returns once no fresh write can be taken for one from before. */
   public void erase(List<Tally> counted) {
     new PartitionSweep(counted.size(), "keys")
         .run("erasing", PartitionSweep.QUESTIONS_AT_ONCE, at -> erase(counted.get(at)));
+    Waiting.millis(Fences.ANSWER_MILLIS);
   }
 
   private Tally erase(Tally counted) {

@@ -9,6 +9,7 @@ import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Write;
 import dev.understudy.service.Service;
 import dev.understudy.service.call.DroppedResults;
+import dev.understudy.service.erasure.Fences;
 import dev.understudy.state.StateSettings;
 import dev.understudy.state.Stop;
 import dev.understudy.state.calls.CallLimits;
@@ -17,6 +18,7 @@ import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.mail.OutboxTable;
+import dev.understudy.state.rows.Changes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -198,7 +200,18 @@ public final class Replay {
       return apply(entry, NOT_RUN);
     }
     Effect ran = Objects.requireNonNull(runAsPrimary(List.of(entry)).get(0).effect());
-    return logged.matches(ran) ? apply(entry, SAME) : difference(ran, logged);
+    return logged.matches(ran) || differsOnlyInFences(entry, logged, ran)
+        ? apply(entry, SAME)
+        : difference(ran, logged);
+  }
+
+  /** Those depend on the release, and on parts of a request that are not logged. */
+  private static boolean differsOnlyInFences(Entry entry, Effect logged, Effect ran) {
+    return logged.kind() == ran.kind()
+        && Arrays.equals(logged.result(), ran.result())
+        && Arrays.equals(
+            Changes.outside(entry, Fences::areKeptIn),
+            Changes.outside(entry.withEffect(ran), Fences::areKeptIn));
   }
 
   private static ReplayedCall difference(Effect ran, Effect logged) {

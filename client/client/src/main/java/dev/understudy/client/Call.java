@@ -2,6 +2,7 @@ package dev.understudy.client;
 
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Write;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One read or write, from its start until its outcome is known. */
@@ -18,6 +19,9 @@ final class Call {
 
   /** When its caller made it, which may be well before it reached the loop and started. */
   long madeNanos;
+
+  /** The same, however often its time has begun anew. */
+  final long firstMadeNanos;
 
   long startedNanos;
 
@@ -47,6 +51,10 @@ final class Call {
   int doubts;
 
   int reissues;
+
+  /** Whether its id has a later date than it first had. */
+  boolean isRedated;
+
   @Nullable Call older;
   @Nullable Call newer;
 
@@ -64,6 +72,7 @@ final class Call {
     this.callback = callback;
     this.kept = kept;
     this.madeNanos = madeNanos;
+    firstMadeNanos = madeNanos;
     this.startedNanos = startedNanos;
   }
 
@@ -76,13 +85,22 @@ final class Call {
     return tag >>> ATTEMPT_BITS;
   }
 
-  CallMessage.Request request(boolean relay, long deadline) {
+  void redate(long millis) {
+    RequestId old = Objects.requireNonNull(id);
+    id = new RequestId(old.client(), old.sequence(), millis);
+    isRedated = true;
+  }
+
+  /** With a clock, it says when it was made. */
+  CallMessage.Request request(
+      boolean relay, long deadline, @Nullable ClusterClock clock, long now) {
     if (id == null) {
       return new CallMessage.ReadRequest(tag(), lane.partition, relay, deadline, command);
     }
     // A partition keeps its own floor for each client, so only its own open calls hold that down.
     long confirmedBelow = explicit ? 0 : kept.confirmedBelow(lane.partition, lane.oldest().serial);
-    Write write = new Write(id.client(), id.sequence(), id.issuedMillis(), confirmedBelow, command);
+    Write dated = new Write(id.client(), id.sequence(), id.issuedMillis(), confirmedBelow, command);
+    Write write = clock == null ? dated : dated.madeAt(clock.millisAt(firstMadeNanos, now));
     return new CallMessage.WriteRequest(
         tag(),
         lane.partition,

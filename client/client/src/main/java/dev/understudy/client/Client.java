@@ -176,7 +176,7 @@ public final class Client {
    */
   public RequestId write(String key, byte[] command, Callback callback) {
     long now = env.nanos();
-    RequestId id = nextId(now);
+    RequestId id = nextId(now, now);
     submit(id, false, null, key, command, callback, now, now);
     return id;
   }
@@ -206,7 +206,7 @@ public final class Client {
       Callback callback,
       long madeNanos) {
     long now = env.nanos();
-    RequestId used = !write ? null : id == null ? nextId(now) : id;
+    RequestId used = !write ? null : id == null ? nextId(madeNanos, now) : id;
     submit(used, write && id != null, null, key, command, callback, madeNanos, now);
   }
 
@@ -255,7 +255,14 @@ public final class Client {
         chain.add(
             key, !write, level() < Levels.SECOND && condition.after() == null ? null : condition);
     submit(
-        id == null ? nextId(now) : id, id != null, member, key, command, callback, madeNanos, now);
+        id == null ? nextId(madeNanos, now) : id,
+        id != null,
+        member,
+        key,
+        command,
+        callback,
+        madeNanos,
+        now);
   }
 
   /** Gets the result of a call again, which is {@linkplain Callback#onResultKept kept}. */
@@ -268,8 +275,8 @@ public final class Client {
     }
   }
 
-  private RequestId nextId(long now) {
-    return new RequestId(identity, nextSerial, clock.millis(now));
+  private RequestId nextId(long madeNanos, long now) {
+    return new RequestId(identity, nextSerial, clock.millisAt(madeNanos, now));
   }
 
   /** Ends the open calls, whose callbacks run before this returns, and closes the connections. */
@@ -383,7 +390,15 @@ public final class Client {
     public void call(int partition, boolean isWrite, byte[] command, Callback callback) {
       long now = env.nanos();
       submit(
-          isWrite ? nextId(now) : null, false, null, partition, null, command, callback, now, now);
+          isWrite ? nextId(now, now) : null,
+          false,
+          null,
+          partition,
+          null,
+          command,
+          callback,
+          now,
+          now);
     }
   }
 

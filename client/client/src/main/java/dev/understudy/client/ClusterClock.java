@@ -26,6 +26,11 @@ final class ClusterClock {
     return Math.max(reachedMillis, now / 1_000_000 + offsetMillis);
   }
 
+  /** The time of an earlier moment, as it is now known. */
+  long millisAt(long thenNanos, long now) {
+    return millis(now) - (now - thenNanos) / 1_000_000;
+  }
+
   /** It halts in place of going back, since an erasure tells earlier writes by their ids' dates. */
   private void setOffset(long millis, long now) {
     long beforeMillis = millis(now);

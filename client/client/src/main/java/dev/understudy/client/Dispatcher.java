@@ -71,7 +71,7 @@ final class Dispatcher implements NodeConnection.Listener {
     this.directory = directory;
     this.clock = clock;
     deferredOutcomes = new DeferredOutcomes(env);
-    links = new NodeConnections(env, switchboard, routes, settings.maxConnections(), this);
+    links = new NodeConnections(env, switchboard, routes, clock, settings.maxConnections(), this);
     shedder = new Shedder(settings, routes, links, lanes::get, call -> drop(call, Shedder.REASON));
     laneRouter = new LaneRouter(routes, links, directory);
     sweeper = new OverdueLanes(lanes, links, shedder);
@@ -360,12 +360,11 @@ final class Dispatcher implements NodeConnection.Listener {
       return;
     }
     env.reached("client reissues an expired id");
-    RequestId old = Objects.requireNonNull(call.id);
     if (call.reissues > 0 && horizonMillis >= clock.millis(env.nanos())) {
       // A fresh reading did not help: the clocks were ahead once, and the horizon still is.
       env.reached("client reissues an id beyond the horizon");
       call.reissues++;
-      call.id = new RequestId(old.client(), old.sequence(), horizonMillis + 1);
+      call.redate(horizonMillis + 1);
       call.lane.hold(call);
       advance(call.lane, env.nanos());
       return;
@@ -373,7 +372,7 @@ final class Dispatcher implements NodeConnection.Listener {
     if (call.reissues++ == 0) {
       clock.distrust();
     }
-    call.id = new RequestId(old.client(), old.sequence(), clock.millis(env.nanos()));
+    call.redate(clock.millis(env.nanos()));
     link.send(new CallMessage.Ping());
     retry(call, false, "the request id has expired");
   }
@@ -506,7 +505,7 @@ final class Dispatcher implements NodeConnection.Listener {
         && !call.explicit
         && call.doubts == 0) {
       env.reached("client dates a waiting write afresh");
-      call.id = new RequestId(old.client(), old.sequence(), clock.millis(now));
+      call.redate(clock.millis(now));
     }
   }
 

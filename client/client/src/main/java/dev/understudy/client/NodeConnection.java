@@ -177,7 +177,11 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
     if (trace != null && Math.max(builtLevel, links.enabledLevel()) >= Levels.THIRD) {
       send(new CallMessage.Traced(trace));
     }
-    send(call.request(relayed, clock.millisAt(call.deadlineNanos)));
+    // A relay passes it on to a node whose build is not known here.
+    boolean saysWhenMade =
+        call.isRedated && Math.max(relayed ? 0 : builtLevel, links.enabledLevel()) >= Levels.FOURTH;
+    long deadline = clock.millisAt(call.deadlineNanos);
+    send(call.request(relayed, deadline, saysWhenMade ? links.clusterClock : null, now));
   }
 
   /** For how long the node has owed an answer beyond the usual, or 0. */

@@ -34,6 +34,7 @@ final class NodeConnections {
   private static final long LONG_DRAIN_NANOS = 12_000_000_000L;
 
   final Environment env;
+  final ClusterClock clusterClock;
   final NodeConnection.Listener listener;
   final RetryPace pace = new RetryPace();
   final Redials redials = new Redials();
@@ -59,9 +60,11 @@ final class NodeConnections {
       Environment env,
       Switchboard switchboard,
       Routes routes,
+      ClusterClock clusterClock,
       int limit,
       NodeConnection.Listener listener) {
     this.env = env;
+    this.clusterClock = clusterClock;
     this.switchboard = switchboard;
     this.routes = routes;
     this.limit = limit;

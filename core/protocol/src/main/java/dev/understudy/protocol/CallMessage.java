@@ -63,7 +63,10 @@ public sealed interface CallMessage {
 
     private void encode(Encoder out) {
       Place place = write.place();
-      write.encode(RequestHead.encode(this, place, out));
+      write.encode(RequestHead.encode(this, write, out));
+      if (write.isRedated()) {
+        out.putLong(write.madeMillis());
+      }
       if (place != null) {
         place.encode(out);
       }
@@ -71,7 +74,8 @@ public sealed interface CallMessage {
 
     private static WriteRequest decode(Decoder in) {
       RequestHead head = RequestHead.decode(in);
-      Write write = Write.decode(in);
+      Write dated = Write.decode(in);
+      Write write = head.redated() ? dated.madeAt(in.getLong()) : dated;
       return new WriteRequest(
           head.tag(),
           head.partition(),

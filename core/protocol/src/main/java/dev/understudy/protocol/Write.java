@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param confirmedBelow the client has the outcome of all its writes with a lower sequence
  * @param bytes holds the command, from the offset on for that length
  * @param place null unless it is in a chain, and in a logged write
+ * @param madeMillis when its caller made it, which is before its id's date if that has been
+ *     renewed. It is not logged either.
  */
 public record Write(
     long client,
@@ -21,17 +23,36 @@ public record Write(
     byte[] bytes,
     int offset,
     int length,
-    @Nullable Place place) {
+    @Nullable Place place,
+    long madeMillis) {
   /** No command, and no result, may be longer. */
   public static final int MAX_COMMAND_BYTES = 4 << 20;
 
   public Write(long client, long sequence, long issuedMillis, long confirmedBelow, byte[] command) {
-    this(client, sequence, issuedMillis, confirmedBelow, command, 0, command.length, null);
+    this(
+        client,
+        sequence,
+        issuedMillis,
+        confirmedBelow,
+        command,
+        0,
+        command.length,
+        null,
+        issuedMillis);
   }
 
   public Write at(Place inChain) {
     return new Write(
-        client, sequence, issuedMillis, confirmedBelow, bytes, offset, length, inChain);
+        client, sequence, issuedMillis, confirmedBelow, bytes, offset, length, inChain, madeMillis);
+  }
+
+  public Write madeAt(long millis) {
+    return new Write(
+        client, sequence, issuedMillis, confirmedBelow, bytes, offset, length, place, millis);
+  }
+
+  boolean isRedated() {
+    return madeMillis != issuedMillis;
   }
 
   /** Whether its command is a read, which is logged to keep its place in a chain. */
@@ -63,7 +84,15 @@ public record Write(
     long confirmedBelow = sequence - in.getVar();
     int length = in.getCount();
     return new Write(
-        client, sequence, issuedMillis, confirmedBelow, in.array(), in.skip(length), length, null);
+        client,
+        sequence,
+        issuedMillis,
+        confirmedBelow,
+        in.array(),
+        in.skip(length),
+        length,
+        null,
+        issuedMillis);
   }
 
   static void skip(Decoder in) {

@@ -14,7 +14,8 @@ class RequestHeadTest {
 
   @Test
   void aRequestOfAReleasedClientIsRead() {
-    assertEquals(new RequestHead(7, 3, true, false, false, ConnectionClock.NEVER), withFlags(1));
+    assertEquals(
+        new RequestHead(7, 3, true, false, false, false, ConnectionClock.NEVER), withFlags(1));
   }
 
   @Test

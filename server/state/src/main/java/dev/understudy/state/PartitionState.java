@@ -51,6 +51,12 @@ public interface PartitionState extends ReplicatedState, PartitionCalls {
       return Growth.ANY;
     }
 
+    /**
+     * Comes before the entry of a write that has erased its key, or may have. Its caller must not
+     * hear of it before the cluster's time is that.
+     */
+    default void holdAnswerUntil(long wallMillis) {}
+
     /** Null if the write must keep its index. It then waits for the disk on the worker. */
     default @Nullable Movable movable() {
       return null;

@@ -20,18 +20,26 @@ import dev.understudy.api.Rows;
 import dev.understudy.api.Store;
 import dev.understudy.api.Timers;
 import dev.understudy.api.Write;
+import dev.understudy.client.Chain;
 import dev.understudy.client.Client;
+import dev.understudy.client.ClientSettings;
 import dev.understudy.client.RequestId;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.Remains;
+import dev.understudy.env.Environment;
 import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.Condition;
+import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
+import dev.understudy.service.call.DroppedResults;
+import dev.understudy.service.call.TypedMethod;
 import dev.understudy.service.consumers.ConsumerMessage.Kind;
 import dev.understudy.service.consumers.GroupCommand;
 import dev.understudy.service.consumers.GroupSettings;
 import dev.understudy.service.consumers.SetAsideEvent;
+import dev.understudy.service.erasure.Fences;
 import dev.understudy.service.events.EventPage;
 import dev.understudy.service.events.EventQuery;
 import dev.understudy.service.events.StoredEvent;
@@ -277,6 +285,7 @@ class ErasureTest {
   private void erase(String key, boolean isOperator) {
     if (isOperator) {
       assertTrue(tryErase(key));
+      rig.world.runFor(Duration.ofMillis(Fences.ANSWER_MILLIS));
     } else {
       assertEquals(null, rig.call("forget", key, "last words", ""));
     }
@@ -342,9 +351,11 @@ class ErasureTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void noWriteFromBeforeBringsItBackOnAnyPrimary(boolean isOperator) {
-    begin(InTables.class, false);
+    service = Services.bind(InTables.class);
+    rig = HeapRig.onAllDisks(service);
+    started = rig;
     RequestId answered = rig.newId();
-    List<RequestId> delayed = List.of(rig.newId(), rig.newId(), rig.newId());
+    List<RequestId> delayed = Stream.generate(rig::newId).limit(4).toList();
     assertEquals(1, rig.await(rig.send(answered, "note", "ann", "secret", 1)));
 
     erase("ann", isOperator);
@@ -353,7 +364,9 @@ class ErasureTest {
     assertErased(rig.await(rig.send(delayed.get(0), "note", "ann", "secret", 1)));
     rig.nodes.get(rig.primary()).kill();
     assertErased(rig.await(rig.send(delayed.get(1), "note", "ann", "secret", 1)));
-    assertEquals(1, rig.await(rig.send(delayed.get(2), "note", "bob", "not erased", 1)));
+    rig.restartAll(service);
+    assertErased(rig.await(rig.send(delayed.get(2), "note", "ann", "secret", 1)));
+    assertEquals(1, rig.await(rig.send(delayed.get(3), "note", "bob", "not erased", 1)));
     assertEquals(List.of(), rowsOf("ann"));
   }
 
@@ -450,6 +463,126 @@ class ErasureTest {
 
     assertEquals(1, rig.callFromNewClient("note", "ann", "anew", 1));
     assertErased(rig.await(rig.send(delayed, "note", "ann", "secret", 1)));
+  }
+
+  /** As a UUID from a clock that is so far ahead. */
+  private RequestId idOfClock(long aheadMillis) {
+    RequestId now = rig.newId();
+    return new RequestId(now.sequence(), 1, now.issuedMillis() + aheadMillis);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-990, 0, 990})
+  void theFenceIsExactForAllAllowedClocks(int erasersAheadMillis) {
+    begin(InTables.class, false);
+    RequestId earlier = idOfClock(990);
+
+    rig.await(rig.send(idOfClock(erasersAheadMillis), "forget", "ann", "last words", ""));
+
+    assertEquals(1, rig.await(rig.send(idOfClock(-990), "note", "ann", "fresh", 1)));
+    assertErased(rig.await(rig.send(earlier, "note", "ann", "secret", 1)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRetryOfTheErasureIsAnsweredNoSooner(boolean failsOver) {
+    begin(InTables.class, false);
+    Client other = newClient();
+    int primary = rig.primary();
+    RequestId erasing = idOfClock(0);
+    rig.send(erasing, "forget", "ann", "last words", "");
+    rig.world.runFor(Duration.ofMillis(50));
+    if (failsOver) {
+      rig.nodes.get(primary).kill();
+    }
+
+    rig.await(rig.send(other, erasing, "forget", new Object[] {"ann", "last words", ""}));
+
+    assertEquals(1, rig.await(rig.send(idOfClock(-990), "note", "ann", "fresh", 1)));
+  }
+
+  @Test
+  void whatIsOrderedBehindTheErasurePassesWhateverItsDate() {
+    begin(InTables.class, false);
+    Environment gateway = rig.world.add("gateway").start();
+    List<RequestId> ids = Stream.generate(() -> idOfClock(0)).limit(7).toList();
+    rig.call("note", "ann", "first", 1);
+    rig.await(rig.send(ids.get(1), "note", "ann", "second", 1));
+    rig.await(rig.send(ids.get(2), "forget", "ann", "last words", ""));
+
+    assertErased(callBehind(gateway, ids.get(0), ids.get(1), "note", "ann", "secret", 1));
+    assertEquals("1", callBehind(gateway, ids.get(3), ids.get(2), "note", "ann", "behind", 1));
+    rig.nodes.get(rig.primary()).kill();
+    assertEquals("2", callBehind(gateway, ids.get(4), ids.get(3), "note", "ann", "behind", 1));
+    assertEquals("2", callBehind(gateway, ids.get(5), ids.get(4), "count", "ann"));
+    assertEquals("3", callBehind(gateway, ids.get(6), ids.get(5), "note", "ann", "behind", 1));
+  }
+
+  /** As {@code ID id AFTER after} does. */
+  private String callBehind(
+      Environment env, RequestId id, RequestId after, String name, Object... arguments) {
+    TypedMethod method = service.contract().method(name);
+    CompletableFuture<byte[]> answer = new CompletableFuture<>();
+    rig.connect(env)
+        .startIn(
+            Chain.ofOne(),
+            Condition.behind(
+                new Condition.Predecessor(after.client(), after.sequence(), after.issuedMillis())),
+            method.signature().write(),
+            id,
+            method.key(arguments),
+            method.encode(arguments),
+            (outcome, body) -> answer.complete(body),
+            env.nanos());
+    byte[] result = rig.await(answer);
+    return DroppedResults.is(result)
+        ? new String(result, UTF_8)
+        : String.valueOf(method.decode(result));
+  }
+
+  @Test
+  void aWriteThatItsClientHeldKeepsTheTimeAtWhichItWasMade() {
+    begin(InTables.class, false);
+    Machine machine = rig.world.add("held");
+    ClientSettings patient = ClientSettings.DEFAULTS.withTimeoutNanos(3_600_000_000_000L);
+    Client held = Client.start(machine.start(), List.of(rig.manager.address()), patient, () -> {});
+    rig.await(held::isReady);
+    machine.pause();
+    List<CompletableFuture<Object>> answers =
+        Stream.of("ann", "bob")
+            .map(key -> rig.send(held, null, "note", new Object[] {key, "held", 1}))
+            .toList();
+    erase("ann", false);
+    // The partition forgets the ids of that time.
+    rig.run(400);
+    rig.call("note", "carl", "later", 1);
+
+    machine.resume();
+
+    assertErased(rig.await(answers.get(0)));
+    assertEquals(1, rig.await(answers.get(1)));
+  }
+
+  @Test
+  void aStepBackOfTheTimeLowersAllFencesForGood() {
+    begin(InTables.class, false);
+    RequestId longAgo = idOfClock(-60_000);
+    erase("ann", true);
+    rig.world.machines().forEach(machine -> machine.clock().jump(Duration.ofSeconds(-25)));
+    rig.run(2);
+    rig.ask(new OperatorMessage.AcceptClocks(), OperatorMessage.Reply.class);
+    rig.run(3);
+    assertEquals(1, rig.callFromNewClient("note", "bob", "fresh", 1));
+    rig.nodes.get(rig.primary()).kill();
+
+    // By now the time is about that of the erasure again.
+    rig.run(16);
+    for (int count = 1; count < 6; count++) {
+      assertEquals(count, rig.callFromNewClient("note", "ann", "fresh", 1));
+      rig.run(1);
+    }
+
+    assertErased(rig.await(rig.send(longAgo, "note", "ann", "secret", 1)));
   }
 
   @Test

@@ -95,6 +95,11 @@ final class HeapRig implements AutoCloseable {
     return new HeapRig(service, service, partitions, 1, 3, true, 0);
   }
 
+  /** With the disk store, and one partition on all nodes. */
+  static HeapRig onAllDisks(BoundService service) {
+    return new HeapRig(service, service, 1, 3, 3, true, 0);
+  }
+
   /** With so many partitions in three streams, each on all nodes. */
   static HeapRig inStreams(BoundService service, int partitions) {
     return new HeapRig(service, service, partitions, 3, 3, true, 3);
@@ -238,7 +243,7 @@ final class HeapRig implements AutoCloseable {
     return made;
   }
 
-  private CompletableFuture<Object> send(
+  CompletableFuture<Object> send(
       Client caller, @Nullable RequestId id, String name, Object[] arguments) {
     TypedMethod method = contract.contract().method(name).statingItsResults();
     return send(caller, id, name, arguments, method.encode(arguments));

@@ -7,6 +7,7 @@ import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Place;
 import dev.understudy.protocol.Write;
+import dev.understudy.service.erasure.Fences;
 import dev.understudy.state.PartitionState;
 import dev.understudy.state.machine.SystemCommand;
 import java.util.ArrayList;
@@ -45,6 +46,9 @@ final class TakenWrite extends RunningEntry implements PartitionState.Answer {
 
   Status status = Status.OK;
 
+  /** 0 unless its answer has to wait. */
+  private long heldUntilMillis;
+
   TakenWrite(Writes writes, Caller caller, WriteRequest request, int weight, long takenNanos) {
     super(writes);
     this.caller = caller;
@@ -63,6 +67,11 @@ final class TakenWrite extends RunningEntry implements PartitionState.Answer {
   @Override
   public long deadlineNanos() {
     return Admission.deadlineAtWorker(caller, writes.led.node.parts.clock().turnNanos());
+  }
+
+  @Override
+  public void holdAnswerUntil(long wallMillis) {
+    heldUntilMillis = wallMillis;
   }
 
   @Override
@@ -129,9 +138,20 @@ final class TakenWrite extends RunningEntry implements PartitionState.Answer {
     led.node.counters.writes++;
     led.node.countIfRefused(outcome);
     led.node.counters.writesUnderThreeCopies += led.primary.memberCount < 3 ? 1 : 0;
-    caller.answer(tag, outcome, body);
+    long waitMillis =
+        heldUntilMillis == 0 ? 0 : heldUntilMillis - led.node.parts.clock().wallMillis();
+    if (waitMillis <= 0) {
+      caller.answer(tag, outcome, body);
+    } else {
+      // It is committed, so the answer holds whoever leads by then. The time may have stepped back.
+      long waitNanos = Math.min(waitMillis, Fences.ANSWER_MILLIS) * 1_000_000;
+      led.node.parts.env().schedule(waitNanos, () -> caller.answer(tag, outcome, body));
+    }
     if (retries != null) {
-      retries.forEach(retry -> retry.accept(outcome, body));
+      for (TakenWrite retry : retries) {
+        retry.heldUntilMillis = heldUntilMillis;
+        retry.accept(outcome, body);
+      }
     }
   }
 

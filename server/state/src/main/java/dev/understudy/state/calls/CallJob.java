@@ -54,6 +54,9 @@ abstract class CallJob extends StoreJob {
 
   abstract void deliver();
 
+  /** Comes before the outcome of a call that has erased its key. */
+  void onErased() {}
+
   /** Whether it may wait for the disk among the {@link ParkedCalls}, and not on the worker. */
   boolean mayBeParked() {
     return true;
@@ -270,6 +273,9 @@ abstract class CallJob extends StoreJob {
     }
     if (misses > 0 && request.handler() == null) {
       noteDescent();
+    }
+    if (failure == null && ended.hasErased) {
+      onErased();
     }
     onOutcome(
         failure == null

@@ -2,6 +2,8 @@ package dev.understudy.state.calls;
 
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
+import dev.understudy.service.erasure.Fences;
+import dev.understudy.service.rows.SystemRows;
 import dev.understudy.state.PartitionState.Completed;
 import dev.understudy.state.PartitionState.Movable;
 import dev.understudy.state.machine.PartitionMachine;
@@ -14,6 +16,9 @@ final class CallToWrite extends CallJob {
   private final @Nullable Effect verdict;
   private @Nullable Entry ran;
 
+  /** See {@link Completed#holdAnswerUntil}. It is 0 for most writes. */
+  private long heldUntilMillis;
+
   CallToWrite(
       StoreCalls calls, Runner by, Request request, @Nullable Effect verdict, Completed then) {
     super(calls, by, request, then.deadlineNanos());
@@ -23,7 +28,31 @@ final class CallToWrite extends CallJob {
 
   @Override
   @Nullable Effect screen(PartitionMachine machine) {
-    return verdict == null ? super.screen(machine) : by.afterDrop(machine, request, verdict);
+    if (verdict != null) {
+      return by.afterDrop(machine, request, verdict);
+    }
+    Effect outcome = super.screen(machine);
+    if (outcome != null
+        && outcome.kind() == Effect.Kind.REPEATED
+        && request.handler() == null
+        && calls.shared.host.service().usesStore()) {
+      holdIfJustErased(machine);
+    }
+    return outcome;
+  }
+
+  /** A result does not say whether its write erased, so any retry on such a key waits. */
+  private void holdIfJustErased(PartitionMachine machine) {
+    Instance instance = by.instance(machine);
+    SystemRows latest = group -> by.latestRows(machine, group);
+    if (instance.fences(latest).areAnyRecent(request.entry().wallMillis())) {
+      heldUntilMillis = instance.fenceOf(request, latest).settledMillis();
+    }
+  }
+
+  @Override
+  void onErased() {
+    heldUntilMillis = request.entry().wallMillis() + Fences.ANSWER_MILLIS;
   }
 
   @Override
@@ -102,6 +131,9 @@ final class CallToWrite extends CallJob {
   void deliver() {
     if (ran != null && !by.isAbandoned()) {
       tellTimes(then);
+      if (heldUntilMillis > 0) {
+        then.holdAnswerUntil(heldUntilMillis);
+      }
       then.accept(ran);
     }
     calls.onRan(this);

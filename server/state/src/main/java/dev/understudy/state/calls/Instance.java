@@ -3,7 +3,7 @@ package dev.understudy.state.calls;
 import dev.understudy.api.Rows;
 import dev.understudy.api.ServiceException;
 import dev.understudy.protocol.Entry;
-import dev.understudy.protocol.IdRules;
+import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.Misuse;
 import dev.understudy.service.NamedService;
@@ -14,11 +14,11 @@ import dev.understudy.service.VersionGap;
 import dev.understudy.service.Versions;
 import dev.understudy.service.call.CallPeek;
 import dev.understudy.service.call.DroppedResults;
-import dev.understudy.service.encoding.ScopedName;
 import dev.understudy.service.encoding.SpareRoom;
-import dev.understudy.service.erasure.Erasure;
+import dev.understudy.service.erasure.Fences;
 import dev.understudy.service.erasure.KeyRows;
 import dev.understudy.service.rows.ServiceStore;
+import dev.understudy.service.rows.SystemRows;
 import dev.understudy.service.schema.Schema;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.mail.Marks;
@@ -32,7 +32,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +40,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Instance {
   private static final int DEAR_BYTES = 64 << 10;
-  private static final long UNREAD = Long.MAX_VALUE;
 
   final Uncommitted rows;
   final Outgoing outgoing = new Outgoing();
@@ -62,8 +60,8 @@ final class Instance {
 
   private boolean hasRun;
 
-  /** See {@link Erasure#latestMillis}. */
-  private long erasedMillis = UNREAD;
+  /** Null until they are needed, and after a call has changed them. */
+  private @Nullable Fences fences;
 
   Instance(CallHost shared, Groups applied, Pending pending) {
     this.shared = shared;
@@ -77,7 +75,7 @@ final class Instance {
     shared = missed.shared;
     generation = missed.generation;
     service = missed.service;
-    erasedMillis = missed.erasedMillis;
+    fences = missed.fences;
     rows = missed.rows.withoutRunning(() -> call().changes());
   }
 
@@ -99,6 +97,13 @@ final class Instance {
       check.states().forEach(state -> Saving.rehearseWrite(service, state));
       return new byte[0];
     }
+    // A logged read may be what the next write follows, so it goes through the fence too.
+    if (request.isWrite()
+        && request.handler() == null
+        && !passesErasures(request)
+        && !request.write().onlyReads()) {
+      return ErasureFence.dropped();
+    }
     return request.isWrite() && !request.write().onlyReads()
         ? write(request)
         : machine().read(request.bytes());
@@ -106,10 +111,6 @@ final class Instance {
 
   private byte[] write(Request request) {
     Entry entry = request.entry();
-    if (request.handler() == null && predatesErasure(request)) {
-      return DroppedResults.result(
-          "its key has been erased since its request id was made; it changed nothing");
-    }
     StateMachine target = machine();
     store.setWritable(true);
     SystemHandler handler = request.handler();
@@ -139,25 +140,31 @@ final class Instance {
     return result;
   }
 
-  private boolean predatesErasure(Request request) {
-    if (erasedMillis == UNREAD) {
-      erasedMillis = service.usesStore() ? Erasure.latestMillis(store) : Long.MIN_VALUE;
+  private boolean passesErasures(Request request) {
+    boolean haveToFall = fences(store).areAheadOf(request.entry().wallMillis());
+    if (!haveToFall && request.write().madeMillis() >= fences(store).latestMillis()) {
+      return true;
     }
-    if (request.write().issuedMillis() > erasedMillis) {
-      return false;
+    ErasureFence fence = fenceOf(request, store);
+    if (haveToFall) {
+      fences = null;
     }
-    String called =
-        Schema.serviceIn(
-            service.methodOf(request.bytes(), request.offset(), request.length()),
-            schema().addedServices());
-    return Stream.of(store.key(), erasedNameIn(called))
-        .anyMatch(
-            name -> Erasure.of(store, name).follows(request.write(), request.entry().wallMillis()));
+    store.setWritable(true);
+    boolean passes = fence.tryPass();
+    store.setWritable(false);
+    return passes;
   }
 
-  /** Under which one service's erasure of the key is noted. That of all is under the key itself. */
-  private byte[] erasedNameIn(String name) {
-    return service.isSeveral() ? ScopedName.prefixed(name, store.key()) : store.key();
+  /** Takes the partition's latest rows. */
+  ErasureFence fenceOf(Request request, SystemRows latest) {
+    return new ErasureFence(latest, fences(latest), service, schema(), request);
+  }
+
+  Fences fences(SystemRows latest) {
+    if (fences == null) {
+      fences = service.usesStore() ? Fences.in(latest) : Fences.NONE;
+    }
+    return fences;
   }
 
   /** No caller hears of a system command's exception, so its call is dropped and can be retried. */
@@ -300,20 +307,15 @@ final class Instance {
       }
       owned.erase(Long.MAX_VALUE);
       Request request = Objects.requireNonNull(call().request());
-      long wallMillis = request.entry().wallMillis();
-      long issuedMillis = request.write().issuedMillis();
-      // Other ids are held against it, so this node's clock counts only in place of a wild one.
-      long madeMillis =
-          request.handler() == null && issuedMillis <= wallMillis + IdRules.FUTURE_MILLIS
-              ? issuedMillis
-              : wallMillis;
       // Until another service is enabled, a successor may host only this one and look under the
       // key.
       boolean isAlone =
           schema().addedServices().stream().noneMatch(shared.host.events()::isEnabled);
-      byte[] noted = isAlone ? key() : erasedNameIn(name);
-      Erasure.note(store, noted, request.write(), madeMillis, wallMillis);
-      erasedMillis = UNREAD;
+      byte[] noted = isAlone ? key() : ErasureFence.nameOf(name, key());
+      Write by = request.handler() == null ? request.write() : null;
+      Fences.raise(store, noted, by, request.entry().wallMillis());
+      fences = null;
+      call().hasErased = true;
     }
   }
 

@@ -38,6 +38,7 @@ abstract class RowCall extends Invocation implements CallScope.Call {
   final Runner runner;
   final Instance instance;
   long changedBytes;
+  boolean hasErased;
   private final @Nullable Changes changes;
   private final @Nullable AddedBytes growth;
   private long shortRangeBytes;

@@ -2,15 +2,15 @@ package dev.understudy.state.machine;
 
 import dev.understudy.protocol.Entry;
 import dev.understudy.service.erasure.Erasure;
+import dev.understudy.service.erasure.Fences;
 import dev.understudy.service.erasure.KeyRows;
 import dev.understudy.service.rows.SystemRows;
 import dev.understudy.service.schema.Schema;
 import java.nio.charset.StandardCharsets;
-import java.util.Objects;
 
 /**
  * An operator erases a key. Unless the result {@link #isDone}, the key must be read and erased
- * again.
+ * again. Its sender waits for {@link Fences#ANSWER_MILLIS} itself, once for all its keys.
  *
  * @param erasures as {@link ReadKey} gave it. So a copy of this command that was delayed on its way
  *     cannot erase what has been written since.
@@ -26,8 +26,7 @@ public record EraseKey(String key, long erasures) implements SystemCommand {
       return new byte[0];
     }
     boolean isDone = owned.erase(ENOUGH_BYTES);
-    long nowMillis = entry.wallMillis();
-    Erasure.note(store, utf8, Objects.requireNonNull(entry.write()), nowMillis, nowMillis);
+    Fences.raise(store, utf8, null, entry.wallMillis());
     return new byte[isDone ? 1 : 0];
   }
 

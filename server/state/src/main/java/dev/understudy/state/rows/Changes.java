@@ -12,6 +12,7 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Encoder;
 import java.util.Arrays;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,6 +124,21 @@ public final class Changes {
         watcher.onRow(name, change.key(), change.kind == PUT ? change.value() : null);
       }
     }
+  }
+
+  /** An entry's changes outside some groups, in a form that is only good for comparing. */
+  public static byte[] outside(Entry entry, Predicate<byte[]> isLeftOut) {
+    Encoder out = new Encoder(256);
+    byte[] name = {};
+    for (ChangeCursor change = ChangeCursor.of(entry); change.next(); ) {
+      if (change.kind == GROUP) {
+        name = change.key();
+      } else if (!isLeftOut.test(name)) {
+        out.putByte(change.kind).putBytes(name).putBytes(change.key());
+        out.putBytes(change.kind == DELETE ? NO_NAME : change.value().toBytes());
+      }
+    }
+    return out.toBytes();
   }
 
   /** See {@link #forEachRow}. */

@@ -23,7 +23,7 @@ class ChangesTest {
       }
       byte[] command = surrounded(body, random);
       int offset = random.nextInt(3);
-      Write write = new Write(1, 1, 0, 0, command, offset, command.length - offset, null);
+      Write write = new Write(1, 1, 0, 0, command, offset, command.length - offset, null, 0);
       byte[] value = surrounded(body, random);
       Changes changes = new Changes(write);
       changes.put(GROUP, Rows.key(1), value);

@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 public final class ErasedForGood {
   public static final String RULE = "erasure";
 
-  /** Once the clocks have gone back further, ids no longer tell what came first. */
-  private static final long SET_BACK_MILLIS = 10_000;
+  /** A clock that dates writes may be so far off. */
+  private static final long SKEW_MILLIS = 1000;
 
   private final List<Followed> partitions;
   private final Verdicts verdicts;
@@ -39,7 +39,15 @@ public final class ErasedForGood {
   private static final class Followed {
     final GroupTable rows = new GroupTable(0);
     final Map<String, Set<byte[]>> groupsByKey = new HashMap<>();
+
+    /** The latest date that a write from before can have. */
     final Map<String, Long> erasedMillis = new HashMap<>();
+
+    /**
+     * The same, less the dates that fresh writes can have again since the time has stepped back.
+     */
+    final Map<String, Long> unambiguousMillis = new HashMap<>();
+
     final Set<EraseKey> done = new HashSet<>();
 
     /** Says what is wrong with the entry, if anything is. */
@@ -48,6 +56,10 @@ public final class ErasedForGood {
       Write write = entry.write();
       if (effect == null || effect.kind() != Effect.Kind.RAN) {
         return null;
+      }
+      long wallMillis = entry.wallMillis();
+      if (unambiguousMillis.values().stream().anyMatch(at -> at >= wallMillis + 2 * SKEW_MILLIS)) {
+        unambiguousMillis.replaceAll((key, at) -> Math.min(at, wallMillis - 2 * SKEW_MILLIS - 1));
       }
       List<String> changed = new ArrayList<>();
       Changes.apply(
@@ -73,13 +85,15 @@ public final class ErasedForGood {
     }
 
     private boolean predates(Write write, String key, long wallMillis) {
-      long millis = erasedMillis.getOrDefault(key, Long.MIN_VALUE);
-      return write.issuedMillis() < millis && millis <= wallMillis + SET_BACK_MILLIS;
+      boolean cannotBeFresh = write.issuedMillis() > wallMillis + 2 * SKEW_MILLIS;
+      return write.issuedMillis()
+          <= (cannotBeFresh ? erasedMillis : unambiguousMillis).getOrDefault(key, Long.MIN_VALUE);
     }
 
     private @Nullable String onErased(EraseKey erase, long wallMillis) {
       String key = erase.key();
-      erasedMillis.put(key, wallMillis);
+      erasedMillis.put(key, wallMillis + SKEW_MILLIS);
+      unambiguousMillis.put(key, wallMillis + SKEW_MILLIS);
       if (!done.add(erase)) {
         return "erases " + key + " again for the same command";
       } else if (groupsByKey.getOrDefault(key, Set.of()).stream()

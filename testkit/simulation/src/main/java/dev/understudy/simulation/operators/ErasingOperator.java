@@ -10,6 +10,7 @@ import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.call.TypedMethod;
+import dev.understudy.service.erasure.Fences;
 import dev.understudy.simulation.EmulatedCluster;
 import dev.understudy.state.machine.EraseKey;
 import dev.understudy.state.machine.ReadKey;
@@ -93,8 +94,10 @@ public final class ErasingOperator {
           result -> {
             if (EraseKey.isDone(result)) {
               env.reached("a key is erased");
+              env.schedule(Fences.ANSWER_MILLIS * 1_000_000, () -> soon(then));
+            } else {
+              soon(then);
             }
-            soon(then);
           },
           reason -> soon(then));
     }

@@ -1,0 +1,84 @@
+package dev.understudy.state.calls;
+
+import dev.understudy.protocol.Effect;
+import dev.understudy.protocol.Write;
+import dev.understudy.service.Service;
+import dev.understudy.service.call.DroppedResults;
+import dev.understudy.service.encoding.ScopedName;
+import dev.understudy.service.erasure.Erasure;
+import dev.understudy.service.erasure.Fences;
+import dev.understudy.service.rows.SystemRows;
+import dev.understudy.service.schema.Schema;
+import java.util.Arrays;
+import java.util.List;
+
+/** The {@link Fences} that one call meets: its key's in all services, and in its own. */
+final class ErasureFence {
+  private static final byte[] DROPPED =
+      DroppedResults.result("its key has been erased since it was made; it changed nothing");
+
+  private final SystemRows store;
+  private final Fences fences;
+  private final Request request;
+  private final long wallMillis;
+  private final List<byte[]> names;
+
+  ErasureFence(SystemRows store, Fences fences, Service service, Schema schema, Request request) {
+    this.store = store;
+    this.fences = fences;
+    this.request = request;
+    wallMillis = request.entry().wallMillis();
+    byte[] key = service.keyOf(request.bytes(), request.offset(), request.length());
+    String method = service.methodOf(request.bytes(), request.offset(), request.length());
+    names =
+        service.isSeveral()
+            ? List.of(key, nameOf(Schema.serviceIn(method, schema.addedServices()), key))
+            : List.of(key);
+  }
+
+  /** Under which one of several services' erasure is noted. That of all is under the key itself. */
+  static byte[] nameOf(String service, byte[] key) {
+    return ScopedName.prefixed(service, key);
+  }
+
+  /** The result of a write that it has kept out. */
+  static byte[] dropped() {
+    return DROPPED.clone();
+  }
+
+  /** Whether the call must not run, if it was made at that time. */
+  boolean bars(long madeMillis) {
+    return !namesThatBar(madeMillis).isEmpty();
+  }
+
+  /** The same for a caller's write. If that may run, this changes rows, which must be kept. */
+  boolean tryPass() {
+    Write write = request.write();
+    Effect logged = request.entry().effect();
+    if (logged != null) {
+      // It is replayed, and the log has neither when it was first made nor what it had to follow.
+      return !Arrays.equals(logged.result(), DROPPED);
+    }
+    List<byte[]> barring = namesThatBar(write.madeMillis());
+    if (!barring.stream().allMatch(name -> Erasure.of(store, name).isFollowedBy(write))) {
+      return false;
+    }
+    barring.forEach(name -> Erasure.of(store, name).followedBy(write).saveIn(store, name));
+    if (fences.areAheadOf(wallMillis)) {
+      fences.at(wallMillis).saveIn(store);
+    }
+    return true;
+  }
+
+  /** See {@link Fences#settledMillis}. */
+  long settledMillis() {
+    return names.stream()
+        .mapToLong(name -> fences.settledMillis(store, name, wallMillis))
+        .max()
+        .orElseThrow();
+  }
+
+  private List<byte[]> namesThatBar(long madeMillis) {
+    return names.stream().filter(name -> fences.bars(store, name, madeMillis, wallMillis)).toList();
+  }
+}
