@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells a partition's writes from before an erasure from those after it, by their makers' clocks.
  *
- * <p>An erasure's <i>fence</i> lies at the time at which the erasing write was made.
+ * <p>An erasure's <i>fence</i> lies a whole allowed skew after it has run, so every earlier write
+ * has an earlier date. Its answer waits for another skew, so every write after that has a later
+ * one. See journal/erasure-fences.md.
  *
  * @param latestMillis the latest fence that was ever set, which spares most writes the look-up
  * @param standingMillis the same, as steps back of the time have lowered it
@@ -24,7 +26,7 @@ public record Fences(long latestMillis, long standingMillis, List<Long> ceilings
   private static final long SKEW_MILLIS = 1000;
 
   /** For how long after an erasure has run its caller must not hear of it. */
-  public static final long ANSWER_MILLIS = 0;
+  public static final long ANSWER_MILLIS = 2 * SKEW_MILLIS + 1;
 
   /** A fence or a date that is further ahead was made before the time stepped back. */
   private static final long AHEAD_MILLIS = 2 * SKEW_MILLIS;
@@ -66,9 +68,7 @@ public record Fences(long latestMillis, long standingMillis, List<Long> ceilings
   public static void raise(SystemRows store, byte[] key, @Nullable Write by, long wallMillis) {
     Fences before = in(store).at(wallMillis);
     Erasure last = Erasure.of(store, key);
-    boolean isDated = by != null && by.madeMillis() <= wallMillis + SKEW_MILLIS;
-    long madeMillis = by != null && isDated ? by.madeMillis() : wallMillis;
-    long millis = Math.max(before.fenceOf(last), madeMillis);
+    long millis = Math.max(before.fenceOf(last), wallMillis + SKEW_MILLIS + 1);
     last.next(millis, by, before.ceilings.size()).saveIn(store, key);
     new Fences(
             Math.max(before.latestMillis, millis),
