@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -15,6 +16,7 @@ import dev.understudy.client.Client;
 import dev.understudy.client.Outcome;
 import dev.understudy.client.Watches;
 import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.Remains;
 import dev.understudy.env.ClusterAddress;
 import dev.understudy.manager.Operator;
 import dev.understudy.protocol.Member;
@@ -45,6 +47,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -612,6 +615,28 @@ class StandbyClaimsTest extends RegionsStories {
                         partition > 0 || !Objects.requireNonNull(station.mirrored()).isUsable(),
                     unused -> done.run(),
                     failed));
+  }
+
+  @Test
+  void aSettledMessageLeavesTheDisksThoughNoOtherFollows() {
+    Scenario base = Scenario.parse("[fleet]\nnodes = 3\n[settings]\nlog_age = '20s'");
+    try (TwoRegions regions = regions(1, 1, 1, TwoRegions.SERVICE, base)) {
+      regions.finish(regions.enlist(false));
+      String secret = "a secret, ".repeat(20);
+      BooleanSupplier isOnADisk =
+          () ->
+              regions.standby.machines.stream()
+                  .anyMatch(each -> Remains.of(secret.getBytes(UTF_8), each.drive()).isFound());
+      byte[] call = TwoRegions.SERVICE.contract().method("flood").encode(0, 1, 1, secret);
+      regions.clientOf(regions.source).write("0", call, (outcome, body) -> {});
+      regions.run(ofSeconds(40));
+      assertTrue(isOnADisk.getAsBoolean());
+
+      // The minute for which it is kept, another until an idle partition's next step, and the age.
+      regions.run(ofSeconds(120));
+
+      assertFalse(isOnADisk.getAsBoolean());
+    }
   }
 
   @Test

@@ -83,9 +83,12 @@ record MirrorHandler(MirrorStep step) implements SystemHandler {
       new MirroredOutbox(rows).onCopyBegins(before.mayLose(), before.keptSinceMillis());
     }
     long sinceMillis = isCopy ? mirrored.wallMillis() : before.keptSinceMillis();
-    return step.settles()
-        ? new MirroredOutbox(rows).keep(settled, mirrored, sinceMillis)
-        : sinceMillis;
+    if (step.settles()) {
+      return new MirroredOutbox(rows).keep(settled, mirrored, sinceMillis);
+    }
+    return isCopy
+        ? sinceMillis
+        : new MirroredOutbox(rows).prune(mirrored.wallMillis(), sinceMillis);
   }
 
   private static Effect effectOf(byte[] changes) {

@@ -100,6 +100,23 @@ public final class MirroredOutbox {
   }
 
   /**
+   * As {@link #keep}, for a step that settles nothing. The time moves only past what really goes,
+   * since a promotion warns of messages that may have been settled before it.
+   */
+  public long prune(long nowMillis, long keptSinceMillis) {
+    if (nowMillis - keptSinceMillis <= KEPT_MILLIS) {
+      return keptSinceMillis;
+    }
+    List<byte[]> last = new ArrayList<>(1);
+    settled.descend(FIRST, Rows.key(nowMillis - KEPT_MILLIS), (key, value) -> !last.add(key));
+    if (last.isEmpty()) {
+      return keptSinceMillis;
+    }
+    settled.deleteRange(FIRST, last.get(0));
+    return Math.max(keptSinceMillis, ByteBuffer.wrap(last.get(0)).getLong() + 1);
+  }
+
+  /**
    * Comes before a full copy replaces the other rows. What is kept outlasts that, unless the writes
    * that sent it are given up.
    */
