@@ -740,6 +740,38 @@ class ErasureTest {
     }
   }
 
+  /** No node runs for a fifth of the age, after which its log would begin a new file. */
+  @ParameterizedTest
+  @CsvSource({"memory, PLAIN", "disk, COMPRESSED"})
+  void restartsDoNotPutThatOff(String store, Remains stored) {
+    String secret = "a secret, ".repeat(20);
+    try (Story story =
+        new Story(
+            1,
+            "settings.store",
+            store,
+            "settings.store_cache",
+            "512KB",
+            "settings.log_age",
+            "60s")) {
+      for (int user = 0; user < 100; user++) {
+        story.client.send("append", "u" + user, "kept for long, ".repeat(2000)).result();
+      }
+      story.client.send("append", "gone", secret.repeat(20)).result();
+      writeFor(story, 100, 1);
+      assertEquals(stored, remainsOf(story, secret));
+
+      story.client.send("delete", "gone", 1L).result();
+      for (int second = 0; second < 60; second += 3) {
+        story.stop(second / 3 % 3, Machine::kill);
+        story.start(second / 3 % 3);
+        writeFor(story, 3, 1);
+      }
+
+      assertFalse(isOnADisk(story, secret));
+    }
+  }
+
   private static void writeFor(Story story, int seconds, int users) {
     for (int second = 0; second < seconds; second++) {
       IntStream.range(0, users).forEach(user -> story.client.send("append", "u" + user, "more"));

@@ -114,13 +114,13 @@ public final class MemoryEngine implements Engine {
 
   /** A file that is in use at one purge is cleared by the next. */
   @Override
-  public void purgeWithin(long ageNanos) {
+  public void purgeWithin(long ageNanos, long firstNanos) {
     host.env()
         .schedule(
-            ageNanos / 4,
+            firstNanos,
             () -> {
               files.purge();
-              purgeWithin(ageNanos);
+              purgeWithin(ageNanos, ageNanos / 4);
             });
   }
 

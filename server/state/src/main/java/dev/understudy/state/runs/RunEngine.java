@@ -288,8 +288,8 @@ public final class RunEngine implements Engine {
   }
 
   @Override
-  public void purgeWithin(long ageNanos) {
-    spaceReclaimer.purgeWithin(ageNanos);
+  public void purgeWithin(long ageNanos, long firstNanos) {
+    spaceReclaimer.purgeWithin(ageNanos, firstNanos);
   }
 
   @Override

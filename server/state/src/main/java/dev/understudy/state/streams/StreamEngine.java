@@ -340,8 +340,8 @@ public final class StreamEngine implements Engine {
   }
 
   @Override
-  public void purgeWithin(long ageNanos) {
-    runs.purgeWithin(ageNanos);
+  public void purgeWithin(long ageNanos, long firstNanos) {
+    runs.purgeWithin(ageNanos, firstNanos);
   }
 
   @Override

@@ -76,13 +76,15 @@ public final class SpaceReclaimer {
   }
 
   /** Runs are dated by the hour, so for a short time it rewrites whatever may hide a row. */
-  public void purgeWithin(long ageNanos) {
+  public void purgeWithin(long ageNanos, long firstNanos) {
     if (!MergeRule.purgesWithin(ageNanos)) {
       env.schedule(
-          Math.max(ageNanos / 2, MergeRule.rewriteNanos(storeBytes)),
+          firstNanos,
           () -> {
             review(SpaceReclaimer::purgeNow);
-            purgeWithin(ageNanos);
+            purgeWithin(
+                ageNanos,
+                Math.max(ageNanos / 2, MergeRule.rewriteNanos(engine.catalog.storeBytes())));
           });
     }
   }
