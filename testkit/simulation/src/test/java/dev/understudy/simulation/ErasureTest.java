@@ -490,7 +490,7 @@ class ErasureTest {
     Client other = newClient();
     int primary = rig.primary();
     RequestId erasing = idOfClock(0);
-    rig.send(erasing, "forget", "ann", "last words", "");
+    var unused = rig.send(erasing, "forget", "ann", "last words", "");
     rig.world.runFor(Duration.ofMillis(50));
     if (failsOver) {
       rig.nodes.get(primary).kill();
