@@ -39,6 +39,7 @@ class ImportTest {
       interface Orders {
         record Item(String name, List<BigDecimal> prices) {}
         @Write String add(Item item, @Key long customer);
+        @Write @Internal void expire(@Key long customer);
       }
       public class Impl implements Orders, KeyState<String> {
         private String all = "";
@@ -47,6 +48,7 @@ class ImportTest {
           if (item.prices().isEmpty()) throw new IllegalStateException("it is free");
           return all;
         }
+        public void expire(long customer) { all = ""; }
         public String save() { return all; }
         public void load(String state) { all = state; }
       }
@@ -174,6 +176,24 @@ class ImportTest {
     assertEquals(
         "\"a[1.50, 2]b[3]c[4]\"",
         cluster.run("call", "add", "{\"name\": \"c\", \"prices\": [4]}", 7).exits(0));
+  }
+
+  @Test
+  void aCallThatThrewRunsOnceTheServiceIsMendedButAnInternalOneNever() throws Exception {
+    cluster.up("--service=Impl", "--classpath", Run.compile(scratch, ORDERS));
+    Path path =
+        file(
+            "orders",
+            "{\"args\": [{\"name\": \"gift\", \"prices\": []}, 7], \"method\": \"add\"}",
+            "{\"args\": [7], \"method\": \"expire\"}");
+    cluster.run("import", "--check", path).refuses(1, "is @Internal");
+    cluster.run("import", path).refuses(1, "it is free");
+    cluster.down();
+    cluster.up(
+        "--service=Impl",
+        "--classpath",
+        Run.compile(scratch, ORDERS.replace("isEmpty()", "size() > 9")));
+    cluster.run("import", "--json", path).refuses(1, "\"applied\":1,\"earlier\":0,\"failed\":1");
   }
 
   @Test

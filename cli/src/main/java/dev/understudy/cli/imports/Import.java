@@ -5,6 +5,7 @@ import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.ProgressLine;
 import dev.understudy.process.support.Json;
 import dev.understudy.protocol.wire.Levels;
+import dev.understudy.service.schema.Schema;
 import dev.understudy.state.imports.Ledger;
 import dev.understudy.state.imports.Line;
 import dev.understudy.state.imports.LineJob;
@@ -68,7 +69,8 @@ public final class Import {
   /** Reads the files, names their bad lines, and writes nothing. */
   public Import(Partitions partitions, List<Path> paths, Wishes wishes) throws IOException {
     this.partitions = partitions;
-    LineParser parser = new LineParser(partitions.schema, partitions.count);
+    Schema schema = partitions.schema;
+    LineParser parser = new LineParser(schema, partitions.count);
     List<WritesFile> given = new ArrayList<>();
     for (Path path : paths) {
       given.add(new WritesFile(path, parser));
@@ -83,7 +85,8 @@ public final class Import {
     Survey.Occasion occasion =
         new Survey.Occasion(
             partitions.clusterTime().toEpochMilli(),
-            partitions.schema.version(),
+            // A heap service changes over as a whole, and any other with each node.
+            schema.usesStore() ? schema.lineage().current() : schema.version(),
             wishes.areNew,
             wishes.retries);
     for (WritesFile file : given) {

@@ -88,6 +88,10 @@ record LineParser(Schema schema, int partitions) {
     if (!method.write()) {
       throw new IllegalArgumentException(name + " is no write");
     }
+    String objection = schema.objectionToCallers(method);
+    if (objection != null) {
+      throw new IllegalArgumentException(objection);
+    }
     byte[] call = method.encodePlain(arguments);
     if (call.length > MOST_CALL_BYTES) {
       throw new IllegalArgumentException(

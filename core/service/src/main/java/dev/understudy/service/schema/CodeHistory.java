@@ -65,10 +65,14 @@ public record CodeHistory(
     return isBeforeTheLast(version) ? withdrawing(List.of(last())) : this;
   }
 
-  /** Whether it is the latest version that a node has been admitted with, and none has left. */
-  public boolean isCurrent(long version) {
+  /** The latest version that a node has been admitted with, and none has left, if there is one. */
+  public long current() {
     List<Long> kept = versions.stream().filter(each -> !withdrawn.contains(each)).toList();
-    return !kept.isEmpty() && kept.get(kept.size() - 1) == version;
+    return kept.isEmpty() ? Versions.UNNAMED : kept.get(kept.size() - 1);
+  }
+
+  public boolean isCurrent(long version) {
+    return version != Versions.UNNAMED && current() == version;
   }
 
   /** That of one node's code. */

@@ -193,41 +193,67 @@ public final class LineJob {
         last = line.number();
         bytes += line.call().length;
       }
-      byte[][] results = new byte[batch.size()][];
-      int[] open = {results.length};
-      long sentNanos = env.nanos();
-      target.window.onSent(results.length);
-      for (int at = 0; at < results.length; at++) {
-        int place = at;
-        primaries.write(
-            partition,
-            batch.get(at),
-            result -> {
-              results[place] = result;
-              if (--open[0] == 0) {
-                target.window.onAnswered(results.length, env.nanos() - sentNanos);
-                onAnswered(results);
-                target.sendMore();
-              }
-            },
-            reason -> stop("line %d has to wait: %s".formatted(batch.get(place).number(), reason)));
-      }
+      new Batch(target, batch).send();
     }
 
-    /** An empty result says that a call has run before, or has overtaken another. */
-    private void onAnswered(byte[][] results) {
-      for (byte[] result : results) {
-        if (result.length == 0) {
+    /**
+     * Lines that travel together. Each is finished as soon as it and all before it are answered.
+     */
+    private final class Batch {
+      private final Target target;
+      private final List<RunLine> lines;
+      private final long sentNanos = env.nanos();
+
+      /** An empty one says that a call has run before, or has overtaken another. */
+      private final byte[] @Nullable [] results;
+
+      private int answered;
+      private int finished;
+
+      Batch(Target target, List<RunLine> lines) {
+        this.target = target;
+        this.lines = lines;
+        results = new byte[lines.size()][];
+      }
+
+      void send() {
+        target.window.onSent(lines.size());
+        for (int at = 0; at < lines.size(); at++) {
+          int place = at;
+          primaries.write(
+              partition,
+              lines.get(at),
+              result -> onAnswered(place, result),
+              reason ->
+                  stop("line %d has to wait: %s".formatted(lines.get(place).number(), reason)));
+        }
+      }
+
+      private void onAnswered(int place, byte[] result) {
+        results[place] = result;
+        for (; finished < results.length; finished++) {
+          byte[] next = results[finished];
+          if (next == null || next.length == 0) {
+            break;
+          }
+          finishFirst(Visit.failureIn(next), true);
+        }
+        noteFailures();
+        if (++answered < results.length) {
+          return;
+        }
+        target.window.onAnswered(results.length, env.nanos() - sentNanos);
+        if (finished == results.length) {
+          goOn();
+        } else {
           primaries.read(
               partition,
               new ReadLines(job, previous),
               bytes -> onProgress(ReadLines.ANSWER.fromBytes(bytes)),
               LineJob.this::stop);
-          return;
         }
-        finishFirst(Visit.failureIn(result), true);
+        target.sendMore();
       }
-      goOn();
     }
 
     private void onProgress(ReadLines.Passed found) {

@@ -2,6 +2,7 @@ package dev.understudy.state.imports;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import dev.understudy.service.Versions;
 import dev.understudy.state.imports.Part.Span;
 import dev.understudy.state.imports.Tally.Familiar;
 import java.util.ArrayList;
@@ -195,7 +196,8 @@ public final class Survey {
         if (failedAs == null || failedAs != digestAt(line)) {
           return failedAs != null;
         }
-        boolean retries = mayRetry && (occasion.retries || part.code() != occasion.code);
+        boolean hasOtherCode = part.code() != Versions.UNNAMED && part.code() != occasion.code;
+        boolean retries = mayRetry && (occasion.retries || hasOtherCode);
         (retries ? reading.retried : reading.failedEarlier).add(line);
         return retries;
       }

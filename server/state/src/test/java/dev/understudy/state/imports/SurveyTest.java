@@ -21,7 +21,7 @@ class SurveyTest {
   private final Map<Long, Long> passed = new HashMap<>();
   private final Map<String, Long> madeMillis = new HashMap<>();
   private long nowMillis;
-  private long code;
+  private long code = 1;
   private boolean isDeclaredNew;
   private boolean retries;
 
@@ -166,6 +166,15 @@ class SurveyTest {
     retries = true;
     assertEquals("!q", run("p !q"));
     assertEquals("", run("p !q"));
+  }
+
+  @Test
+  void codeThatWasNotNotedHasNotChanged() {
+    code = 0;
+    assertEquals("a", run("a !b"));
+    code = 1;
+    isMended = true;
+    assertEquals("", run("a !b"));
   }
 
   @Test
