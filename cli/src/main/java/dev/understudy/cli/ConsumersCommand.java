@@ -97,9 +97,7 @@ final class ConsumersCommand {
               (admin, then, failed) -> admin.create(group, settings, start, then, failed));
       if (!isNew) {
         cluster.<Boolean>awaitGroups(
-            (admin, then, failed) ->
-                admin.store(
-                    group, settings, GroupCommand.Start.OLDEST, () -> then.accept(true), failed));
+            (admin, then, failed) -> admin.store(group, settings, () -> then.accept(true), failed));
       }
       System.out.printf(
           "%s: --ack-within %d --retry-for %d --hold-for %d%n",

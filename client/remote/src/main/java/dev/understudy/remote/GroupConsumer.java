@@ -18,8 +18,9 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,9 @@ public final class GroupConsumer implements AutoCloseable {
   /** It holds about as many events as it has lately handled in this time. */
   private static final long PERIOD_NANOS = 100_000_000;
 
+  /** Beyond this it takes events only for threads that have none. */
+  private static final long ENOUGH_HELD_BYTES = 4 << 20;
+
   private static final ThreadLocal<Boolean> IN_HANDLER = ThreadLocal.withInitial(() -> false);
 
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
@@ -41,7 +45,7 @@ public final class GroupConsumer implements AutoCloseable {
   private final Connection cluster;
   private final GroupReader reader;
   private final Handling<?> handling;
-  private final ExecutorService pool;
+  private final ThreadPoolExecutor pool;
   private final int threads;
   private volatile boolean isStopping;
 
@@ -49,7 +53,9 @@ public final class GroupConsumer implements AutoCloseable {
   /** A key has a second run only if a failover has given its events again. */
   private final Map<String, ArrayDeque<Runnable>> runsByKey = new HashMap<>();
 
+  private @Nullable LoneRun loneRun;
   private int heldEvents;
+  private long heldBytes;
   private int openAcknowledgements;
   private boolean isWaiting;
   private int lastHandled;
@@ -60,9 +66,10 @@ public final class GroupConsumer implements AutoCloseable {
    * What has become of an event.
    *
    * @param failure null if it has been handled, or if it only ends a run
-   * @param endsRunOf how many events the run had that this ends, or 0
+   * @param endsRunOf the events of the run that this ends, or none
    */
-  private record Done(Taken event, boolean wasHandled, @Nullable String failure, int endsRunOf) {}
+  private record Done(
+      Taken event, boolean wasHandled, @Nullable String failure, List<Taken> endsRunOf) {}
 
   /** On the client's loop. */
   <E> GroupConsumer(RemoteEvents<E> events, String group, int threads, EventHandler<E> handler) {
@@ -70,7 +77,15 @@ public final class GroupConsumer implements AutoCloseable {
     this.threads = threads;
     reader = cluster.client().groups().read(group, ConsumerMessage.Kind.HANDLER);
     handling = new Handling<>(events.decoder, handler);
-    pool = Executors.newFixedThreadPool(threads, new DefaultThreadFactory("consumer-" + group));
+    pool =
+        new ThreadPoolExecutor(
+            threads,
+            threads,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory("consumer-" + group));
+    pool.prestartCoreThread();
     cluster.stopped().thenAccept(this::fail);
     goOn();
   }
@@ -103,7 +118,11 @@ public final class GroupConsumer implements AutoCloseable {
   }
 
   private void goOn() {
-    int window = Math.max(lastHandled, handled);
+    if (loneRun != null && !isStopping) {
+      loneRun.onRunning(runsByKey.size());
+      return;
+    }
+    int window = heldBytes < ENOUGH_HELD_BYTES ? Math.max(lastHandled, handled) : 0;
     int wanted = Math.max(threads - runsByKey.size(), window - heldEvents);
     if (!isStopping && !isWaiting && wanted > 0) {
       isWaiting = true;
@@ -113,6 +132,11 @@ public final class GroupConsumer implements AutoCloseable {
       ended.complete(null);
       reader.close();
     }
+  }
+
+  private void onLoneRunEnded() {
+    loneRun = null;
+    goOn();
   }
 
   private void report(Done outcome) {
@@ -143,7 +167,7 @@ public final class GroupConsumer implements AutoCloseable {
       periodNanos = now;
     }
     handled += good.size();
-    outcomes.stream().filter(each -> each.endsRunOf > 0).forEach(this::onRunEnded);
+    outcomes.stream().filter(each -> !each.endsRunOf.isEmpty()).forEach(this::onRunEnded);
     goOn();
   }
 
@@ -151,7 +175,8 @@ public final class GroupConsumer implements AutoCloseable {
     if (last.failure != null) {
       reader.reject(last.event, last.failure);
     }
-    heldEvents -= last.endsRunOf;
+    heldEvents -= last.endsRunOf.size();
+    last.endsRunOf.forEach(each -> heldBytes -= each.event.weightBytes());
     String key = last.event.event.key();
     Runnable next = Objects.requireNonNull(runsByKey.get(key)).poll();
     if (next == null || isStopping) {
@@ -188,6 +213,20 @@ public final class GroupConsumer implements AutoCloseable {
     @Override
     public void onEvents(List<Taken> events) {
       isWaiting = false;
+      if (events.stream().anyMatch(each -> each.isSuspect)) {
+        loneRun =
+            new LoneRun(
+                cluster.environment(),
+                reader,
+                () -> start(events),
+                GroupConsumer.this::onLoneRunEnded);
+        goOn();
+      } else {
+        start(events);
+      }
+    }
+
+    private void start(List<Taken> events) {
       Map<String, List<Item<E>>> runs = new LinkedHashMap<>();
       for (Taken each : isStopping ? List.<Taken>of() : events) {
         CompletableFuture<List<Event<E>>> value = new CompletableFuture<>();
@@ -195,6 +234,7 @@ public final class GroupConsumer implements AutoCloseable {
         runs.computeIfAbsent(each.event.key(), key -> new ArrayList<>(1))
             .add(new Item<>(each, value));
         heldEvents++;
+        heldBytes += each.event.weightBytes();
       }
       runs.forEach(
           (key, run) -> {
@@ -215,7 +255,12 @@ public final class GroupConsumer implements AutoCloseable {
         String failure = runs ? failureOf(() -> call(item)) : null;
         boolean wasHandled = runs && failure == null;
         boolean isLast = !wasHandled || i == run.size() - 1;
-        report(new Done(item.taken, wasHandled, failure, isLast ? run.size() : 0));
+        report(
+            new Done(
+                item.taken,
+                wasHandled,
+                failure,
+                isLast ? run.stream().map(Item::taken).toList() : List.of()));
         if (isLast) {
           return;
         }

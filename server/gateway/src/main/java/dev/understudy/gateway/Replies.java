@@ -61,6 +61,9 @@ final class Replies extends ResultParts {
       instead = Failure.ranBut("its reply is over this gateway's limit of " + mostBytes + " bytes");
     }
     write(instead, out.writerIndex(start).capacity(start));
+    if (reply instanceof Reply.Entries entries) {
+      entries.whenReplaced().accept(instead);
+    }
   }
 
   static void write(Failure failure, ByteBuf out) {

@@ -2,12 +2,21 @@ package dev.understudy.gateway;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.understudy.api.Cursor;
 import dev.understudy.api.Key;
 import dev.understudy.api.Read;
+import dev.understudy.gateway.pipeline.Reply;
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.service.EventType;
+import dev.understudy.service.Services;
+import dev.understudy.service.events.StoredEvent;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,5 +70,19 @@ class RepliesTest extends GatewayFixture {
     ByteBuf out = Unpooled.buffer();
     Replies.write("a" + (char) 0xD83D, false, 100, out);
     assertEquals("24340d0a61eda0bd0d0a", ByteBufUtil.hexDump(out));
+  }
+
+  @Test
+  void aGroupsReaderHearsThatAnErrorHasTakenThePlaceOfItsEvents() {
+    EventType type = EventType.of(Services.bind(EarlyClientTest.First.Ledger.class).description());
+    byte[] account = new Encoder(8).putInt(1).putBoolean(true).toBytes();
+    List<StoredEvent> events =
+        Collections.nCopies(9, new StoredEvent("ann", new Cursor(1, 1), account));
+    List<String> heard = new ArrayList<>();
+    Reply.Entries entries = new Reply.Entries(type, events, failure -> heard.add(failure.code()));
+    Replies.write(entries, false, 10_000, Unpooled.buffer());
+    assertEquals(List.of(), heard);
+    Replies.write(entries, false, 100, Unpooled.buffer());
+    assertEquals(List.of("UNKNOWN"), heard);
   }
 }

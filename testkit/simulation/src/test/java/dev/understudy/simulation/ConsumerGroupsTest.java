@@ -8,8 +8,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.Cursor;
 import dev.understudy.client.Client;
+import dev.understudy.client.groups.GroupReader;
+import dev.understudy.client.groups.GroupReader.Taken;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.GroupLag;
+import dev.understudy.protocol.Partitioning;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
 import dev.understudy.service.consumers.ConsumerMessage.Kind;
@@ -20,6 +23,7 @@ import dev.understudy.service.consumers.SetAsideEvent;
 import dev.understudy.simulation.TestConsumer.Got;
 import dev.understudy.state.machine.ManageGroup;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -176,6 +180,113 @@ class ConsumerGroupsTest {
   }
 
   @Test
+  void stuckKeysWithLongBacklogsHoldUpNoOther() {
+    begin(Herald.Lasting.class, 1, GroupSettings.DEFAULTS);
+    TestConsumer consumer = consume(newMachine(), Kind.POLLER);
+    consumer.fails = event -> event.value().equals("bad");
+    for (int key = 0; key < 60; key++) {
+      rig.call("tell", "stuck" + key, "bad", 1000);
+    }
+    rig.run(3);
+    rig.call("tell", "ann", "fine", 3);
+    rig.run(3);
+    assertEquals(List.of("fine", "fine", "fine"), consumer.valuesOf("ann"));
+  }
+
+  @Test
+  void aBatchIsBoundedInBytes() {
+    begin(Herald.Lasting.class, 3, GroupSettings.DEFAULTS);
+    tellEach(20, "x".repeat(200_000));
+    List<Taken> batch = takeOnce(newReader(Kind.POLLER));
+    assertEquals(5, batch.size());
+  }
+
+  @Test
+  void aFailureGivesBackItsKeyThoughAnotherConsumerHasAcknowledgedTheEvent() {
+    begin(Herald.Lasting.class, 1, GroupSettings.DEFAULTS);
+    Stream.of("one", "two").forEach(text -> rig.call("tell", "ann", text, 1));
+    GroupReader reader = newReader(Kind.HANDLER);
+    Taken first = takeOnce(reader).get(0);
+    assertEquals(1, acknowledge(List.of(first)));
+    reader.reject(first, "it fails");
+    assertEquals(1, takeOnce(reader).size());
+  }
+
+  @Test
+  void aRetriedEventThatFailsGivesBackTheLaterOnesOfItsKey() {
+    begin(Herald.Lasting.class, 1, new GroupSettings(2000, 0, 0));
+    setAsideOne();
+    resolve(setAside().get(0), true);
+    rig.run(1);
+    rig.call("tell", "ann", "later", 1);
+    TestConsumer consumer = consume(newMachine(), Kind.HANDLER);
+    consumer.fails = event -> event.value().equals("bad");
+    rig.run(5);
+    assertTrue(consumer.valuesOf("ann").contains("later"));
+  }
+
+  @Test
+  void aRetriedEventIsNotDeliveredOnceItsRowHasGone() {
+    begin(Herald.Lasting.class, 1, new GroupSettings(2000, 0, 0));
+    setAsideOne();
+    SetAsideEvent event = setAside().get(0);
+    resolve(event, true);
+    rig.run(1);
+    resolve(event, false);
+    TestConsumer consumer = consume(newMachine(), Kind.HANDLER);
+    rig.run(1);
+    assertEquals(List.of(), consumer.got);
+  }
+
+  @Test
+  void anotherClientsAcknowledgementsCountAfterEveryMoveOfThePrimary() {
+    begin(Herald.Lasting.class, 3, GroupSettings.DEFAULTS);
+    GroupReader reader = newReader(Kind.POLLER);
+    for (int node = 0; node < 3; node++) {
+      rig.leave(node);
+      rig.run(2);
+      tellEach(12, "away");
+      rig.run(1);
+      assertEquals(12, acknowledge(takeOnce(reader)));
+      rig.run(1);
+      rig.restart(node, service);
+      rig.run(10);
+      tellEach(12, "back");
+      rig.run(1);
+      assertEquals(12, acknowledge(takeOnce(reader)));
+      rig.run(1);
+    }
+  }
+
+  private GroupReader newReader(Kind kind) {
+    return rig.connect(newMachine().start()).groups().read(GROUP, kind);
+  }
+
+  private List<Taken> takeOnce(GroupReader reader) {
+    List<Taken> taken = new ArrayList<>();
+    TestConsumer.takeOnce(reader, taken::addAll);
+    rig.run(1);
+    return taken;
+  }
+
+  /** Through a client that reads nothing. */
+  private Object acknowledge(List<Taken> events) {
+    CompletableFuture<Object> count = new CompletableFuture<>();
+    admin
+        .groups()
+        .acknowledge(GROUP, events.stream().map(each -> each.id).toList(), count::complete);
+    return rig.await(count);
+  }
+
+  private void setAsideOne() {
+    TestConsumer failing = consume(newMachine(), Kind.HANDLER);
+    failing.fails = event -> true;
+    rig.call("tell", "ann", "bad", 1);
+    rig.run(3);
+    failing.reader.close();
+  }
+
+  @Test
   void aFailingEventIsSetAsideThoughNoTermLastsThatLong() {
     begin(Herald.Lasting.class, 1, GroupSettings.DEFAULTS);
     TestConsumer consumer = consume(newMachine(), Kind.HANDLER);
@@ -293,6 +404,35 @@ class ConsumerGroupsTest {
     rig.call("tell", "ann", "new", 1);
     assertEquals(new GroupLag(GROUP, 0, 0, 0, 0), standing());
     assertEquals(List.of("new"), next.valuesOf("ann"));
+  }
+
+  @Test
+  void aGroupThatIsMadeWhileItsNameIsBeingDestroyedGetsNoEarlierEvent() {
+    begin(Herald.Lasting.class, 12, GroupSettings.DEFAULTS);
+    tellEach(60, "old");
+    // The destruction reaches the home, and then waits for the partitions of another node.
+    Machine destroyer = newMachine();
+    Client slow = rig.connect(destroyer.start());
+    CompletableFuture<Object> existed = new CompletableFuture<>();
+    slow.groups().admin.destroy(GROUP, existed::complete, existed::complete);
+    int home = Partitioning.partitionOf(GROUP, 12);
+    destroyer.degradeNetwork(0, ofMillis(200));
+    while (exists(home)) {
+      rig.world.runFor(ofMillis(10));
+    }
+    assertTrue(create(GroupSettings.DEFAULTS, Start.NOW));
+    assertFalse(existed.isDone());
+    assertEquals(true, rig.await(existed));
+    TestConsumer consumer = consume(newMachine(), Kind.HANDLER);
+    tellEach(60, "new");
+    rig.run(3);
+    assertEquals(Collections.nCopies(60, "new"), consumer.got.stream().map(Got::value).toList());
+  }
+
+  private boolean exists(int partition) {
+    byte[] answer =
+        rig.operate(partition, new ManageGroup(new GroupCommand.Describe(GROUP)), false);
+    return GroupCommand.Describe.Answer.CODEC.fromBytes(answer).settings() != null;
   }
 
   @Test

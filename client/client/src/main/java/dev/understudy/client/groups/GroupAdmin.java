@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.understudy.client.Outcome;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.Partitioning;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.consumers.GroupCommand;
 import dev.understudy.service.consumers.GroupCommand.Describe;
 import dev.understudy.service.consumers.GroupSettings;
 import java.util.PrimitiveIterator;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Creates and destroys consumer groups. Every partition has a row for each, and a group exists once
  * its <i>home</i> has one: the partition of its name. That gets the row last and loses it first, so
- * a command that fails on the way can be repeated.
+ * a command that fails on the way can be repeated. Each destruction begins a new generation there,
+ * so it and a later creation may reach the other partitions in any order.
  *
  * <p>Each method throws {@link IllegalArgumentException} for a bad name, and otherwise ends later.
  */
@@ -66,43 +69,82 @@ public final class GroupAdmin {
           } else if (found.groups() >= GroupCommand.MOST_GROUPS) {
             failed.accept("a cluster has at most " + GroupCommand.MOST_GROUPS + " consumer groups");
           } else {
-            store(group, settings, start, () -> then.accept(true), failed);
+            findGeneration(
+                group,
+                found,
+                generation ->
+                    everywhere(
+                        new GroupCommand.Create(group, settings, start, generation),
+                        () -> then.accept(true),
+                        failed),
+                failed);
           }
         },
         failed);
   }
 
   /** Gives the group those settings, and begins it wherever it is lacking. */
-  public void store(
+  public void store(String group, GroupSettings settings, Runnable then, Consumer<String> failed) {
+    everywhere(
+        new GroupCommand.Create(group, settings, GroupCommand.Start.OLDEST, null), then, failed);
+  }
+
+  private void everywhere(GroupCommand.Create create, Runnable then, Consumer<String> failed) {
+    inOthers(create, body -> {}, () -> atHome(create, body -> then.run(), failed), failed);
+  }
+
+  /**
+   * Gives the generation of the group, or that of the next if there is none, or null below level 4.
+   * A recovery may have emptied the home, so without a group the others are asked too.
+   */
+  private void findGeneration(
       String group,
-      GroupSettings settings,
-      GroupCommand.Start start,
-      Runnable then,
+      Describe.Answer atHome,
+      Consumer<@Nullable Long> then,
       Consumer<String> failed) {
-    GroupCommand create = new GroupCommand.Create(group, settings, start);
-    inOthers(create, () -> atHome(create, body -> then.run(), failed), failed);
+    if (cluster.switchboard().heardLevel() < Levels.FOURTH) {
+      then.accept(null);
+    } else if (atHome.settings() != null) {
+      then.accept(atHome.generation());
+    } else {
+      LongAccumulator latest = new LongAccumulator(Math::max, atHome.generation());
+      inOthers(
+          new Describe(group),
+          body -> latest.accumulate(Describe.Answer.CODEC.fromBytes(body).generation()),
+          () -> then.accept(latest.get()),
+          failed);
+    }
   }
 
   /** Tells whether there was such a group. */
   public void destroy(String group, Consumer<Boolean> then, Consumer<String> failed) {
-    GroupCommand destroy = new GroupCommand.Destroy(group);
     describe(
         group,
         found ->
-            atHome(
-                destroy,
-                body -> {
-                  whenDestroyed.accept(group);
-                  inOthers(destroy, () -> then.accept(found.settings() != null), failed);
-                },
+            findGeneration(
+                group,
+                found,
+                generation ->
+                    destroy(group, generation, () -> then.accept(found.settings() != null), failed),
                 failed),
+        failed);
+  }
+
+  private void destroy(
+      String group, @Nullable Long generation, Runnable then, Consumer<String> failed) {
+    atHome(
+        new GroupCommand.Destroy(group, generation, true),
+        atHome -> {
+          whenDestroyed.accept(group);
+          inOthers(new GroupCommand.Destroy(group, generation, false), body -> {}, then, failed);
+        },
         failed);
   }
 
   /** For a group that has been found. */
   void repair(String group, GroupSettings settings, IntStream lacking, Runnable ended) {
-    GroupCommand create = new GroupCommand.Create(group, settings, GroupCommand.Start.OLDEST);
-    new Sweep(create, lacking, ended, reason -> ended.run()).goOn();
+    GroupCommand create = new GroupCommand.Create(group, settings, GroupCommand.Start.OLDEST, null);
+    new Sweep(create, lacking, body -> {}, ended, reason -> ended.run()).goOn();
   }
 
   private int homeOf(GroupCommand command) {
@@ -113,10 +155,11 @@ public final class GroupAdmin {
     call(homeOf(command), command, then, failed);
   }
 
-  private void inOthers(GroupCommand command, Runnable then, Consumer<String> failed) {
+  private void inOthers(
+      GroupCommand command, Consumer<byte[]> each, Runnable then, Consumer<String> failed) {
     int home = homeOf(command);
     IntStream others = IntStream.range(0, cluster.routes().partitions()).filter(at -> at != home);
-    new Sweep(command, others, then, failed).goOn();
+    new Sweep(command, others, each, then, failed).goOn();
   }
 
   private void call(
@@ -179,14 +222,21 @@ public final class GroupAdmin {
   private final class Sweep {
     private final GroupCommand command;
     private final PrimitiveIterator.OfInt left;
+    private final Consumer<byte[]> each;
     private final Runnable then;
     private final Consumer<String> failed;
     private String failure = "";
     private int open;
 
-    Sweep(GroupCommand command, IntStream partitions, Runnable then, Consumer<String> failed) {
+    Sweep(
+        GroupCommand command,
+        IntStream partitions,
+        Consumer<byte[]> each,
+        Runnable then,
+        Consumer<String> failed) {
       this.command = command;
       left = partitions.iterator();
+      this.each = each;
       this.then = then;
       this.failed = failed;
     }
@@ -197,7 +247,10 @@ public final class GroupAdmin {
         call(
             partition,
             command,
-            body -> onEnded(""),
+            body -> {
+              each.accept(body);
+              onEnded("");
+            },
             reason -> onEnded("partition " + partition + ": " + reason));
       }
       if (open == 0 && failure.isEmpty()) {

@@ -48,10 +48,12 @@ final class GroupLink implements Channel.Handler<ConsumerMessage> {
     channel.send(message);
   }
 
-  /** Returns how often the counter will be called, later. */
+  /** Returns how often the counter will be called, later. Without ids it makes a round trip. */
   int acknowledge(String group, List<EventId> ids, IntConsumer counter) {
     int messages = 0;
-    for (int from = 0; from < ids.size() && !isClosed; from += ConsumerMessage.MOST_ITEMS) {
+    for (int from = 0;
+        from < Math.max(1, ids.size()) && !isClosed;
+        from += ConsumerMessage.MOST_ITEMS) {
       int to = Math.min(ids.size(), from + ConsumerMessage.MOST_ITEMS);
       awaitingCount.put(++lastSerial, counter);
       send(new ConsumerMessage.Ack(lastSerial, group, ids.subList(from, to)));
@@ -89,8 +91,7 @@ final class GroupLink implements Channel.Handler<ConsumerMessage> {
     } else if (message instanceof ConsumerMessage.Pulse pulse && pulse.partitions() != null) {
       hasPulsed = true;
       partitions = pulse.partitions();
-      partitions.forEach(partition -> all.onLeads(this, partition));
-      all.onPartitionsChanged();
+      all.onPartitionsChanged(this);
     }
   }
 

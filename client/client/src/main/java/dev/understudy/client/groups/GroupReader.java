@@ -29,6 +29,9 @@ public final class GroupReader {
   /** Each may answer with half a megabyte. */
   private static final int MOST_ASKED = 32;
 
+  /** Of a batch, unless one event is larger. It asks for no more while it holds so much. */
+  private static final int MOST_BATCH_BYTES = 1 << 20;
+
   /** A new reader cannot say that there is nothing before each node has had so long to look. */
   private static final long LOOK_NANOS = 100_000_000;
 
@@ -50,7 +53,7 @@ public final class GroupReader {
   private @Nullable Timer round;
   private @Nullable Wait wait;
   private @Nullable Consumer<Receiver> ending;
-  private long answers;
+  private long heldBytes;
   private boolean hasJoined;
   private long joinedNanos;
   private boolean hasLooked;
@@ -62,17 +65,21 @@ public final class GroupReader {
     public final StoredEvent event;
     public final EventId id;
     public final int attempt;
+
+    /** Whether it may be what ends its consumers, so that a handler should run it by itself. */
+    public final boolean isSuspect;
+
     private final GroupLink link;
 
-    /** Which of the nodes' answers brought it. */
-    private final long answer;
+    /** The next of its key in its batch. */
+    private @Nullable Taken later;
 
-    private Taken(ConsumerMessage.Delivery delivery, GroupLink link, long answer) {
+    private Taken(ConsumerMessage.Delivery delivery, GroupLink link) {
       event = delivery.event();
       id = EventId.of(event);
       attempt = delivery.attempt();
+      isSuspect = goesAlone() && delivery.lostConsumer();
       this.link = link;
-      this.answer = answer;
     }
 
     private boolean goesAlone() {
@@ -177,9 +184,45 @@ public final class GroupReader {
     all.acknowledge(group, byLink, count -> then.run());
   }
 
-  /** Gives back an event that has failed, and with it all later ones of its key. */
+  /**
+   * Gives back an event that has failed, and all later ones of its key in its batch. Each goes back
+   * by its own id, since the first may be done by now, or have come from another source.
+   */
   public void reject(Taken event, String failure) {
-    event.link.send(new ConsumerMessage.Reject(number, event.id, SetAsideEvent.shorten(failure)));
+    giveBack(event, SetAsideEvent.shorten(failure));
+    for (Taken next = event.later; next != null; next = next.later) {
+      giveBack(next, null);
+    }
+  }
+
+  private void giveBack(Taken event, @Nullable String failure) {
+    event.link.send(new ConsumerMessage.Reject(number, event.id, failure));
+  }
+
+  private void giveBackHeld() {
+    held.forEach(each -> giveBack(each, null));
+    held.clear();
+    heldBytes = 0;
+  }
+
+  /**
+   * Gives back all that no receiver has got, and runs the task once the nodes have heard that. Then
+   * this consumer's end counts against no such event. No receiver may be waiting.
+   */
+  public void holdNothingElse(Runnable then) {
+    giveBackHeld();
+    Map<GroupLink, List<EventId>> none = new LinkedHashMap<>();
+    all.links.values().forEach(link -> none.put(link, List.of()));
+    all.acknowledge(
+        group,
+        none,
+        count -> {
+          if (held.isEmpty()) {
+            then.run();
+          } else {
+            holdNothingElse(then);
+          }
+        });
   }
 
   public void close() {
@@ -198,7 +241,7 @@ public final class GroupReader {
     if (ending == null) {
       ending = receiver -> receiver.onEnded(reason, lacksGroup);
       all.readers.remove(number);
-      held.forEach(each -> each.link.send(new ConsumerMessage.Reject(number, each.id, null)));
+      giveBackHeld();
       all.links.values().forEach(link -> link.send(new ConsumerMessage.Leave(number)));
       step();
     }
@@ -225,9 +268,9 @@ public final class GroupReader {
 
   private void onGiven(GroupLink from, ConsumerMessage.Given given) {
     asked.remove(from);
-    answers++;
     for (ConsumerMessage.Delivery delivery : given.deliveries()) {
-      held.add(new Taken(delivery, from, answers));
+      held.add(new Taken(delivery, from));
+      heldBytes += delivery.event().weightBytes();
       all.onGave(from, held.getLast().id);
     }
     if (!given.losses().isEmpty()) {
@@ -276,6 +319,7 @@ public final class GroupReader {
       wait = null;
       tellLosses(waiting.receiver);
     } else if (held.size() >= waiting.most
+        || heldBytes >= MOST_BATCH_BYTES
         || (!held.isEmpty() && (hasLooked || held.getLast().goesAlone()))) {
       wait = null;
       waiting.receiver.onEvents(takeHeld(waiting.most));
@@ -309,25 +353,24 @@ public final class GroupReader {
 
   private List<Taken> takeHeld(int most) {
     List<Taken> events = new ArrayList<>();
-    Map<String, Long> answerOfKey = new HashMap<>();
+    Map<String, Taken> lastOfKey = new HashMap<>();
+    long roomBytes = MOST_BATCH_BYTES;
+    boolean hasRoom;
     do {
       Taken next = held.remove();
       events.add(next);
-      answerOfKey.put(next.event.key(), next.answer);
-    } while (!held.isEmpty()
-        && mayFollow(events.get(events.size() - 1), events.size() < most)
-        && !isGivenAgain(held.element(), answerOfKey));
+      Taken earlier = lastOfKey.put(next.event.key(), next);
+      if (earlier != null) {
+        earlier.later = next;
+      }
+      heldBytes -= next.event.weightBytes();
+      roomBytes -= next.event.weightBytes();
+      hasRoom =
+          events.size() < most
+              && !held.isEmpty()
+              && held.element().event.weightBytes() <= roomBytes;
+    } while (!held.isEmpty() && mayFollow(events.get(events.size() - 1), hasRoom));
     return events;
-  }
-
-  /**
-   * A handler passes over what follows a failure, and rejects only the failed event. That gives
-   * back nothing that another answer brought, as a new primary's, so the key would be held for
-   * good.
-   */
-  private boolean isGivenAgain(Taken next, Map<String, Long> answerOfKey) {
-    return kind == ConsumerMessage.Kind.HANDLER
-        && answerOfKey.getOrDefault(next.event.key(), next.answer) != next.answer;
   }
 
   /** A handler gets a key's events together, since it must pass over those behind a failure. */

@@ -7,13 +7,14 @@ import dev.understudy.service.consumers.ConsumerMessage;
 import dev.understudy.service.consumers.EventId;
 import dev.understudy.service.consumers.GroupCommand;
 import dev.understudy.service.events.EventQuery;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +35,12 @@ public final class Groups {
   final Map<Integer, GroupReader> readers = new LinkedHashMap<>();
   final Map<Integer, GroupLink> links = new LinkedHashMap<>();
 
+  final Set<Acknowledgement> acknowledgements = new LinkedHashSet<>();
   private final Map<Integer, Long> lostNanos = new HashMap<>();
 
-  /** The node that last gave or named each partition. Routes may be older. */
+  /**
+   * The node that last gave or named each partition, until it names others. Routes may be older.
+   */
   private int[] leaders = {};
 
   /** The partitions that no connected node names, or null if that has changed. */
@@ -76,16 +80,13 @@ public final class Groups {
    */
   public void acknowledge(String group, List<EventId> ids, IntConsumer then) {
     use();
-    Map<GroupLink, List<EventId>> byLink = new LinkedHashMap<>();
-    for (EventId id : ids) {
-      int partition = id.partition(leaders.length);
-      GroupLink link = links.get(leaders[partition]);
-      link = link == null ? linkTo(cluster.routes().primary(partition)) : link;
-      if (link != null) {
-        byLink.computeIfAbsent(link, absent -> new ArrayList<>()).add(id);
-      }
-    }
-    acknowledge(group, byLink, then);
+    Acknowledgement acknowledgement = new Acknowledgement(this, group, ids, then);
+    acknowledgements.add(acknowledgement);
+    acknowledgement.goOn();
+  }
+
+  private void resumeAcknowledgements() {
+    List.copyOf(acknowledgements).forEach(Acknowledgement::goOn);
   }
 
   void acknowledge(String group, Map<GroupLink, List<EventId>> byLink, IntConsumer then) {
@@ -141,16 +142,26 @@ public final class Groups {
     return links.get(node);
   }
 
-  void onLeads(GroupLink link, int partition) {
-    leaders[partition] = link.node;
+  @Nullable GroupLink leaderOf(EventId id) {
+    return links.get(leaders[id.partition(leaders.length)]);
+  }
+
+  void seekLeaderOf(EventId id) {
+    int partition = id.partition(leaders.length);
+    if (switchboard == cluster.switchboard() && needsProbe(partition)) {
+      probe(partition);
+    }
   }
 
   void onGave(GroupLink link, EventId id) {
-    onLeads(link, id.partition(leaders.length));
+    leaders[id.partition(leaders.length)] = link.node;
   }
 
-  void onPartitionsChanged() {
+  void onPartitionsChanged(GroupLink link) {
+    Arrays.setAll(leaders, at -> leaders[at] == link.node ? NodeIds.NONE : leaders[at]);
+    link.partitions.forEach(partition -> leaders[partition] = link.node);
     unnamed = null;
+    resumeAcknowledgements();
   }
 
   void onClosed(GroupLink link) {
@@ -184,11 +195,16 @@ public final class Groups {
     for (int left = missing.cardinality(); left > 0; left--) {
       at = missing.nextSetBit(at + 1);
       at = at < 0 ? missing.nextSetBit(0) : at;
-      GroupLink link = linkTo(cluster.routes().primary(at));
-      if ((link == null || link.hasPulsed) && !probed.get(at) && probes++ < PROBES_IN_A_TICK) {
+      if (needsProbe(at) && probes++ < PROBES_IN_A_TICK) {
         probe(at);
       }
     }
+  }
+
+  /** Connects to the primary that its route names. Unless that has yet to speak, it is wrong. */
+  private boolean needsProbe(int unnamedPartition) {
+    GroupLink link = linkTo(cluster.routes().primary(unnamedPartition));
+    return (link == null || link.hasPulsed) && !probed.get(unnamedPartition);
   }
 
   /** Like any read, it finds the primary, and takes the client along to a cluster's successor. */
@@ -201,7 +217,7 @@ public final class Groups {
 
   private void onTick() {
     long now = env.nanos();
-    usedNanos = readers.isEmpty() ? usedNanos : now;
+    usedNanos = readers.isEmpty() && acknowledgements.isEmpty() ? usedNanos : now;
     isTicking = !isClosed && now - usedNanos < LINGER_NANOS;
     if (!isTicking) {
       List.copyOf(links.values()).forEach(GroupLink::close);
@@ -216,11 +232,17 @@ public final class Groups {
       search();
     }
     List.copyOf(readers.values()).forEach(reader -> reader.onTick(now));
+    resumeAcknowledgements();
+  }
+
+  boolean isClosed() {
+    return isClosed;
   }
 
   public void close() {
     isClosed = true;
     List.copyOf(readers.values()).forEach(reader -> reader.end("the client was closed", false));
     List.copyOf(links.values()).forEach(GroupLink::close);
+    resumeAcknowledgements();
   }
 }

@@ -45,8 +45,12 @@ public sealed interface ConsumerMessage {
   /** It is answered at once. */
   record Take(int consumer, int mostEvents) implements ConsumerMessage {}
 
-  /** An event, and how often this primary has tried it, from 1. */
-  record Delivery(StoredEvent event, int attempt) {}
+  /**
+   * An event, and how often this primary has tried it, from 1.
+   *
+   * @param lostConsumer whether its latest failure was that its consumer went or fell silent
+   */
+  record Delivery(StoredEvent event, int attempt, boolean lostConsumer) {}
 
   /**
    * Where a partition's history is not what its consumers would think.
@@ -63,7 +67,7 @@ public sealed interface ConsumerMessage {
   /** Any client may acknowledge what another has taken. */
   record Ack(long serial, String group, List<EventId> ids) implements ConsumerMessage {}
 
-  /** So many of those were waiting for it. */
+  /** So many of those were waiting for it. If not all were, a {@link Pulse} comes before it. */
   record Acked(long serial, int count) implements ConsumerMessage {}
 
   /**

@@ -46,15 +46,17 @@ public sealed interface GroupCommand {
   /** Reads an {@link Answer}. */
   record Describe(String group) implements GroupCommand {
     /** The settings are null if the partition lacks the group. */
-    public record Answer(@Nullable GroupSettings settings, int groups) {
+    public record Answer(@Nullable GroupSettings settings, int groups, long generation) {
       public static final Codec<Answer> CODEC = Records.growing(Describe.Answer.class);
     }
 
     @Override
     public byte[] runOn(SystemRows store, long index) {
-      GroupRow row = new GroupRows(store, group).get();
+      GroupRows rows = new GroupRows(store, group);
+      GroupRow row = rows.get();
       return Answer.CODEC.toBytes(
-          new Answer(row == null ? null : row.settings(), GroupRows.all(store).size()));
+          new Answer(
+              row == null ? null : row.settings(), GroupRows.all(store).size(), rows.generation()));
     }
   }
 
@@ -67,11 +69,21 @@ public sealed interface GroupCommand {
   /**
    * Where the group exists, it changes only the settings. A new row has heard of no loss, since one
    * may have taken an earlier row of its name.
+   *
+   * @param generation from level 4, that of a new group. It replaces what is left of an earlier
+   *     one, and does nothing beside a later one. With null it means whichever is there.
    */
-  record Create(String group, GroupSettings settings, Start start) implements GroupCommand {
+  record Create(String group, GroupSettings settings, Start start, @Nullable Long generation)
+      implements GroupCommand {
     @Override
     public byte[] runOn(SystemRows store, long index) {
       GroupRows rows = new GroupRows(store, group);
+      if (generation != null && generation < rows.generation()) {
+        return new byte[0];
+      } else if (generation != null && generation > rows.generation()) {
+        rows.removeAll();
+        rows.setGeneration(generation);
+      }
       GroupRow row = rows.get();
       if (row != null) {
         rows.put(row.with(settings, row.position()));
@@ -83,10 +95,22 @@ public sealed interface GroupCommand {
     }
   }
 
-  record Destroy(String group) implements GroupCommand {
+  /**
+   * Removes a group's rows.
+   *
+   * @param generation from level 4, the latest that it removes. With null it removes any.
+   * @param isHome whether this partition counts the generations of the name
+   */
+  record Destroy(String group, @Nullable Long generation, boolean isHome) implements GroupCommand {
     @Override
     public byte[] runOn(SystemRows store, long index) {
-      new GroupRows(store, group).removeAll();
+      GroupRows rows = new GroupRows(store, group);
+      if (generation == null) {
+        rows.removeAll();
+      } else if (generation >= rows.generation()) {
+        rows.removeAll();
+        rows.setGeneration(isHome ? generation + 1 : 0);
+      }
       return new byte[0];
     }
   }

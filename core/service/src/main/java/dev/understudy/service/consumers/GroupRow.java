@@ -18,6 +18,10 @@ public record GroupRow(
     long heardRecoveries) {
   static final Codec<GroupRow> CODEC = Records.growing(GroupRow.class);
 
+  public static GroupRow decode(byte[] value) {
+    return CODEC.fromBytes(value);
+  }
+
   GroupRow with(GroupSettings newSettings, GroupPosition newPosition) {
     return new GroupRow(createdIndex, newSettings, newPosition, knownCluster, heardRecoveries);
   }

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One consumer group's rows in one partition. A row's name is its kind and the group's name. All
- * but the {@link GroupRow} go on with the hash of a key, so a divided partition gives them to one
- * child.
+ * but the {@link GroupRow} and the generation go on with the hash of a key, so a divided partition
+ * gives them to one child.
  */
 public final class GroupRows {
   private static final byte[] SPACE = SystemGroups.ofPartition(SystemGroups.Space.CONSUMERS);
@@ -40,7 +40,9 @@ public final class GroupRows {
     SET_ASIDE_VALUE,
     DROPPED,
     /** The one row of {@link Recoveries}, whose name is only this. */
-    RECOVERIES
+    RECOVERIES,
+    /** See {@link #generation}. */
+    GENERATION
   }
 
   /** A set-aside event, but for its value. */
@@ -68,9 +70,15 @@ public final class GroupRows {
   /** Whether a row of the space belongs in that partition, when its parent is divided. */
   public static boolean belongsIn(byte[] row, int partition, int partitions) {
     return row[0] == Kind.GROUP.ordinal()
+        || row[0] == Kind.GENERATION.ordinal()
         || Arrays.equals(row, RECOVERIES)
         || Partitioning.partitionOfHash(ByteBuffer.wrap(row).getInt(2 + row[1]), partitions)
             == partition;
+  }
+
+  /** The group whose {@link GroupRow} has that name in the space, or null for any other row. */
+  public static @Nullable String groupOfMainRow(byte[] row) {
+    return row[0] == Kind.GROUP.ordinal() ? new String(row, 2, row[1], US_ASCII) : null;
   }
 
   /** The partition's groups, by name. */
@@ -132,6 +140,25 @@ public final class GroupRows {
     rows.put(nameOf(Kind.GROUP), GroupRow.CODEC.toBytes(row));
   }
 
+  /**
+   * Tells the groups of one name apart, counting from 0. At the home it outlasts its group, and is
+   * then that of the next.
+   */
+  long generation() {
+    byte[] value = rows.get(nameOf(Kind.GENERATION));
+    return value == null ? 0 : ByteBuffer.wrap(value).getLong();
+  }
+
+  void setGeneration(long generation) {
+    if (generation > 0) {
+      rows.put(
+          nameOf(Kind.GENERATION), ByteBuffer.allocate(Long.BYTES).putLong(generation).array());
+    } else if (generation() > 0) {
+      rows.delete(nameOf(Kind.GENERATION));
+    }
+  }
+
+  /** All but the generation. */
   void removeAll() {
     rows.delete(nameOf(Kind.GROUP));
     for (Kind kind : List.of(Kind.SET_ASIDE, Kind.SET_ASIDE_VALUE, Kind.DROPPED)) {

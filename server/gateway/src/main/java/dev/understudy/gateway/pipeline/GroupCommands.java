@@ -11,9 +11,11 @@ import dev.understudy.service.consumers.EventId;
 import dev.understudy.service.consumers.GroupCommand;
 import dev.understudy.service.consumers.GroupSettings;
 import dev.understudy.service.events.StoredEvent;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -115,7 +117,7 @@ final class GroupCommands {
     if (!command.isKeyword(command.size() - 1, ">")) {
       // A consumer starts by asking what it had left pending. All of that comes again by itself.
       query.cursor(0);
-      backend.env.atEndOfTurn(() -> then.accept(new Reply.Entries(type, List.of())));
+      backend.env.atEndOfTurn(() -> then.accept(new Reply.Entries(type, List.of(), failure -> {})));
       return;
     }
     List<String> name = List.of(command.text(2), command.text(3));
@@ -160,6 +162,17 @@ final class GroupCommands {
       setTimer(0, null);
     }
 
+    /** It must not read on behind events that its client has not seen. */
+    private void giveUp(List<Taken> unseen, Reply.Failure failure) {
+      Set<String> keys = new HashSet<>();
+      for (Taken each : unseen) {
+        if (keys.add(each.event.key())) {
+          source.reject(each, failure.text());
+        }
+      }
+      close();
+    }
+
     void start(StreamQuery query, EventType type, Consumer<Object> then) {
       long millis = query.blockMillis() < 0 ? SHORT_WAIT_MILLIS : query.blockMillis();
       setTimer(TimeUnit.MILLISECONDS.toNanos(millis), millis == 0 ? null : source::stopWaiting);
@@ -184,11 +197,11 @@ final class GroupCommands {
                       reply.accept(
                           events.isEmpty()
                               ? new Reply.Streams(whole, List.of())
-                              : new Reply.Entries(whole, events)),
+                              : new Reply.Entries(
+                                  whole, events, failure -> giveUp(taken, failure))),
                   failure -> {
-                    // It must not read on behind events that its client has not seen.
                     reply.accept(failure);
-                    close();
+                    giveUp(taken, failure);
                   });
             }
 

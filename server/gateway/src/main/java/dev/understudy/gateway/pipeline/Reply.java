@@ -4,6 +4,7 @@ import dev.understudy.service.EventType;
 import dev.understudy.service.events.StoredEvent;
 import dev.understudy.service.schema.Signature;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The replies that are not plain values or bytes. */
@@ -40,8 +41,12 @@ public final class Reply {
   /** What XREAD has found: for each key that has any, its events. */
   public record Streams(EventType type, List<List<StoredEvent>> keys) {}
 
-  /** What XREADGROUP has found, of any keys. */
-  public record Entries(EventType type, List<StoredEvent> events) {
+  /**
+   * What XREADGROUP has found, of any keys.
+   *
+   * @param whenReplaced takes the error that has gone out in its place
+   */
+  public record Entries(EventType type, List<StoredEvent> events, Consumer<Failure> whenReplaced) {
     public static final String STREAM = "feed";
   }
 

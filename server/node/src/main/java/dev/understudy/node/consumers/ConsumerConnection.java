@@ -55,6 +55,10 @@ final class ConsumerConnection implements Channel.Handler<ConsumerMessage> {
       for (EventId id : ack.ids()) {
         count += queue != null && queue.acknowledge(id) ? 1 : 0;
       }
+      if (count < ack.ids().size()) {
+        // The client sends on those of partitions that have moved.
+        pulse(all.servedPartitions());
+      }
       send(new ConsumerMessage.Acked(ack.serial(), count));
     } else if (message instanceof ConsumerMessage.Reject reject) {
       Member member = members.get(reject.consumer());

@@ -184,6 +184,11 @@ final class GroupProgress {
     }
   }
 
+  /** A set-aside event may have been erased or discarded, and must not come from a buffer. */
+  void onSetAsideRemoved() {
+    List.copyOf(retries.keySet()).forEach(key -> onRemoved(key, null));
+  }
+
   void wantRead(KeyBacklog backlog) {
     unread.add(backlog);
     wantReadIfBehind();

@@ -25,7 +25,10 @@ final class GroupQueue {
   /** What keeping track of an event takes. */
   private static final int OVERHEAD_BYTES = 256;
 
-  private static final int MOST_UNACKNOWLEDGED = 50_000;
+  /** Beyond this a key has only one event out, so those with many cannot shut out the others. */
+  private static final int ENOUGH_UNACKNOWLEDGED = 50_000;
+
+  private static final int MOST_BUSY_KEYS = 50_000;
   private static final int MOST_READS = 16;
   private static final int ENOUGH_GIVEN_BYTES = 512 << 10;
 
@@ -87,7 +90,7 @@ final class GroupQueue {
       busy.stream()
           .filter(backlog -> backlog.isHeldBy(member))
           .toList()
-          .forEach(backlog -> backlog.release(failure));
+          .forEach(backlog -> backlog.release(failure, true));
     }
   }
 
@@ -163,7 +166,7 @@ final class GroupQueue {
   void reject(Member member, EventId id, @Nullable String failure) {
     find(id).stream()
         .filter(event -> event.backlog.isHeldBy(member))
-        .forEach(event -> event.backlog.release(failure));
+        .forEach(event -> event.backlog.release(failure, false));
   }
 
   void setBusy(KeyBacklog backlog, boolean isBusy) {
@@ -198,7 +201,16 @@ final class GroupQueue {
   }
 
   boolean hasRoomForNewEvents() {
-    return hasRoom() && unacknowledged.size() < MOST_UNACKNOWLEDGED;
+    return hasRoom() && busy.size() < MOST_BUSY_KEYS;
+  }
+
+  boolean hasRoomForSeveralOfAKey() {
+    return unacknowledged.size() < ENOUGH_UNACKNOWLEDGED;
+  }
+
+  /** Whether it may go on waiting for the acknowledgements of events that nobody holds. */
+  boolean hasRoomForReleasedEvents() {
+    return unacknowledged.size() < ENOUGH_UNACKNOWLEDGED / 2;
   }
 
   void wantRead(GroupProgress progress) {

@@ -8,6 +8,7 @@ import dev.understudy.service.consumers.GroupPosition;
 import dev.understudy.service.events.StoredEvent;
 import dev.understudy.state.machine.ReadOwed;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -58,6 +59,7 @@ final class KeyBacklog {
   private long firstFailedNanos;
   private long restsUntilNanos;
   private boolean isBeingSetAside;
+  private boolean lostConsumer;
 
   /** Null unless it rests after that failure. */
   private @Nullable String failure;
@@ -181,7 +183,11 @@ final class KeyBacklog {
     unacknowledged.put(heldThrough, id);
     queue.onDelivered(id, this, heldThrough);
     dropDone();
-    return new Delivery(event, heldThrough.equals(unacknowledged.firstKey()) ? failures + 1 : 1);
+    if (goesAlone()) {
+      evict();
+    }
+    int failed = heldThrough.equals(unacknowledged.firstKey()) ? failures : 0;
+    return new Delivery(event, failed + 1, failed > 0 && lostConsumer);
   }
 
   /** Whether the consumer that has just got an event can have the next with it. */
@@ -190,7 +196,9 @@ final class KeyBacklog {
   }
 
   private boolean mayHoldMore() {
-    return !goesAlone() && unacknowledged.size() < MOST_UNACKNOWLEDGED;
+    return !goesAlone()
+        && unacknowledged.size() < MOST_UNACKNOWLEDGED
+        && queue.hasRoomForSeveralOfAKey();
   }
 
   /** It counts even if the consumer's time was up. */
@@ -222,13 +230,17 @@ final class KeyBacklog {
   }
 
   /** Takes its events back from their consumer, with the reason if the first has failed there. */
-  void release(@Nullable String reason) {
+  void release(@Nullable String reason, boolean isConsumerGone) {
     holder = null;
     isStuck = false;
     evict();
     unreadAfter = owedAfter();
+    if (!queue.hasRoomForReleasedEvents()) {
+      forgetAllButTheFirst();
+    }
     failure = reason;
     if (reason != null) {
+      lostConsumer = isConsumerGone;
       firstFailedNanos = failures == 0 ? queue.nanos() : firstFailedNanos;
       restsUntilNanos = queue.nanos() + (FIRST_REST_NANOS << Math.min(failures++, MOST_DOUBLINGS));
       failedAfter = unreadAfter;
@@ -239,12 +251,23 @@ final class KeyBacklog {
     update();
   }
 
+  /** The others count as never delivered, and so come again even if they are acknowledged late. */
+  private void forgetAllButTheFirst() {
+    Cursor second = unacknowledged.higherKey(unacknowledged.firstKey());
+    if (second != null) {
+      deliveredThrough = GroupPosition.before(second);
+      Collection<EventId> others = unacknowledged.tailMap(second).values();
+      others.forEach(id -> queue.forget(id, this));
+      others.clear();
+    }
+  }
+
   /** Comes while it is held or rests. */
   void onTick(long now) {
     if (holder != null) {
       long ackMillis = progress.settings.ackMillis();
       if (now - holder.renewedNanos(progressNanos) > TimeUnit.MILLISECONDS.toNanos(ackMillis)) {
-        release("it was not acknowledged within " + ackMillis + " ms");
+        release("it was not acknowledged within " + ackMillis + " ms", true);
       } else if (!buffered.isEmpty() && now - bufferMovedNanos > STUCK_NANOS) {
         isStuck = true;
         evict();

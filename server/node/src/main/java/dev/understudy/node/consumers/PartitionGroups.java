@@ -8,6 +8,7 @@ import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
+import dev.understudy.service.consumers.GroupRow;
 import dev.understudy.service.consumers.GroupRows;
 import dev.understudy.service.events.EventRows;
 import dev.understudy.service.events.StoredEvent;
@@ -49,7 +50,7 @@ final class PartitionGroups implements SystemWork {
   private boolean isListingDue = true;
   private boolean isListing;
 
-  /** Counts the times that all was forgotten, so that an earlier listing is of no use. */
+  /** Counts the times that groups were forgotten, so that an earlier listing is of no use. */
   private int resets;
 
   PartitionGroups(ConsumerGroups all, PrimaryTerm term) {
@@ -183,7 +184,7 @@ final class PartitionGroups implements SystemWork {
   private void onRow(byte[] group, byte[] name, @Nullable Text row) {
     SystemGroups.OfKey owner = SystemGroups.parse(group);
     if (GroupRows.isSpace(group)) {
-      listAgain();
+      onGroupsRow(name, row);
     } else if (owner == null || owner.space() != SystemGroups.Space.EVENTS) {
       return;
     } else if (row == null) {
@@ -198,6 +199,23 @@ final class PartitionGroups implements SystemWork {
       latest = event.cursor().isAfter(latest) ? event.cursor() : latest;
       groups.forEach(progress -> progress.onCommitted(event));
     }
+  }
+
+  /** What has gone must not be delivered until the next listing either. */
+  private void onGroupsRow(byte[] name, @Nullable Text row) {
+    String group = GroupRows.groupOfMainRow(name);
+    for (GroupProgress progress : List.copyOf(groups)) {
+      if (group == null && row == null) {
+        progress.onSetAsideRemoved();
+      } else if (progress.queue.name.equals(group)
+          && (row == null
+              || GroupRow.decode(row.toBytes()).createdIndex() != progress.createdIndex)) {
+        resets++;
+        groups.remove(progress);
+        progress.abandon();
+      }
+    }
+    listAgain();
   }
 
   private void reset() {
