@@ -190,6 +190,51 @@ class ConsumersTest {
     }
   }
 
+  /** A program that one event ends. It leaves it to its consumer to keep it alive. */
+  static final class Fragile {
+    private Fragile() {}
+
+    public static void main(String[] arguments) {
+      var unused =
+          Cluster.connect(arguments[0]).events(Posted.class).consume("pushes", 8, Fragile::handle);
+    }
+
+    private static void handle(Delivery<Posted> event) {
+      if (event.value().text().equals("fatal")) {
+        Waiting.millis(300);
+        Runtime.getRuntime().halt(7);
+      }
+      Waiting.millis(600);
+    }
+  }
+
+  @Test
+  void anEventThatEndsItsProcessTakesNoOtherWithIt() throws Exception {
+    start("Impl", Run.compile(scratch, SOURCE));
+    consumers("create", "pushes", "--retry-for=0").exits(0);
+    try (Cluster cluster = Cluster.connect(address)) {
+      Room room = cluster.service(Room.class).blocking();
+      room.post("ann", "fatal");
+      Stream.of("bob", "cat", "dan", "eve", "fay").forEach(key -> room.post(key, "sound"));
+    }
+    String java = ProcessHandle.current().info().command().orElseThrow();
+    String[] fragile = {
+      java, "-cp", System.getProperty("java.class.path"), Fragile.class.getName(), address
+    };
+    Process life = script(fragile);
+    while (Run.start(scratch, "status", "--cluster", address, "--json")
+            .json()
+            .at("/consumers/pushes/failed")
+            .asInt()
+        == 0) {
+      if (!life.isAlive()) {
+        assertEquals(7, life.exitValue());
+        life = script(fragile);
+      }
+    }
+    assertEquals(1, consumers("failed", "pushes").exits(0).lines().count());
+  }
+
   @Test
   void redisLibrariesGetTheSameEntriesAndTakeOverFromEachOther() throws Exception {
     assumeTrue(Files.exists(Path.of("src/test/node/node_modules/ioredis")), "needs npm ci");

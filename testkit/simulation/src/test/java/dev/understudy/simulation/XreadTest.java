@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A reader whose gateway cannot reach the key's partition. */
@@ -44,6 +45,32 @@ class XreadTest {
     story.run(Duration.ofSeconds(10));
     String events = reader.read().toString();
     assertTrue(events.contains("after") && !events.contains("before"), events);
+  }
+
+  /** After the longer cut the event has expired, which the reader must hear. */
+  @ParameterizedTest
+  @CsvSource({"0, after", "65, TOO_OLD"})
+  void soItIsThoughAllClocksDipMeanwhile(int laterSeconds, String expected) {
+    Runnable mend =
+        story.world.cut(
+            Stream.concat(story.nodes().stream(), story.managers().stream()).toList(),
+            List.of(the.machine));
+    stepAllClocks(-900);
+    reader.send("XREAD BLOCK 0 STREAMS alice $");
+    story.run(Duration.ofMillis(100));
+    story.client.append("after");
+    stepAllClocks(900);
+    story.run(Duration.ofSeconds(laterSeconds));
+    mend.run();
+    story.run(Duration.ofSeconds(10));
+    String reply = reader.read().toString();
+    assertTrue(reply.contains(expected), reply);
+  }
+
+  private void stepAllClocks(long millis) {
+    Stream.concat(story.nodes().stream(), story.managers().stream())
+        .forEach(machine -> machine.clock().jump(Duration.ofMillis(millis)));
+    story.run(Duration.ofMillis(300));
   }
 
   @Test
@@ -146,9 +173,7 @@ class XreadTest {
     story.run(Duration.ofSeconds(3));
     long time = timeMillis();
     String cursor = the.ask(reader, "NOW alice").replaceAll("[\\[\\]]", "");
-    Stream.concat(story.nodes().stream(), story.managers().stream())
-        .forEach(machine -> machine.clock().jump(Duration.ofMillis(-900)));
-    story.run(Duration.ofMillis(300));
+    stepAllClocks(-900);
     story.client.append("after");
     String events = the.ask(reader, "XREAD STREAMS alice " + cursor);
     assertTrue(events.contains("after") && !events.contains("before"), events);

@@ -70,10 +70,14 @@ public final class GroupRows {
   /** Whether a row of the space belongs in that partition, when its parent is divided. */
   public static boolean belongsIn(byte[] row, int partition, int partitions) {
     return row[0] == Kind.GROUP.ordinal()
-        || row[0] == Kind.GENERATION.ordinal()
+        || isGeneration(row)
         || Arrays.equals(row, RECOVERIES)
         || Partitioning.partitionOfHash(ByteBuffer.wrap(row).getInt(2 + row[1]), partitions)
             == partition;
+  }
+
+  public static boolean isGeneration(byte[] row) {
+    return row[0] == Kind.GENERATION.ordinal();
   }
 
   /** The group whose {@link GroupRow} has that name in the space, or null for any other row. */

@@ -5,6 +5,7 @@ import dev.understudy.client.PageRequest;
 import dev.understudy.client.Watches;
 import dev.understudy.env.Timer;
 import dev.understudy.service.EventType;
+import dev.understudy.service.events.ClockDips;
 import dev.understudy.service.events.EventPage;
 import dev.understudy.service.events.EventQuery;
 import dev.understudy.service.events.StoredEvent;
@@ -243,8 +244,11 @@ final class Xreads {
       Cursor end = Objects.requireNonNull(wait).cursor();
       request.cancel();
       // A clock that drifts errs late when it counts forward, or when it counts back, but not both.
+      long marginMillis = ClockDips.forgottenMillis(backend.env.nanos() - askedNanos);
       backend.client.askTime(
-          timeAt -> awaitSince(Math.min(guessedMillis, timeAt.applyAsLong(askedNanos)), end));
+          timeAt ->
+              awaitSince(
+                  Math.min(guessedMillis, timeAt.applyAsLong(askedNanos)) - marginMillis, end));
     }
 
     private void awaitSince(long millis, Cursor end) {

@@ -102,7 +102,7 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
     } else if (message instanceof CallMessage.Ping) {
       send(new CallMessage.Pong(parts.clock().wallMillis()));
     } else if (message instanceof CallMessage.AskEarlierTime) {
-      send(new CallMessage.EarlierTime(parts.clock().earlierMillis()));
+      send(new CallMessage.EarlierTime(parts.clock().millisForReaders()));
     } else if (message instanceof CallMessage.AskBearings) {
       send(new CallMessage.Bearings(parts.switchboard().level(), parts.managers().addresses()));
     } else if (message instanceof CallMessage.AskForSuspects) {

@@ -1,6 +1,7 @@
 package dev.understudy.node.link;
 
 import dev.understudy.env.Environment;
+import dev.understudy.service.events.ClockDips;
 
 /** A node's notions of time beyond the monotonic clock. */
 public final class NodeClock {
@@ -10,6 +11,7 @@ public final class NodeClock {
   public final ClusterTime cluster;
 
   private final Environment env;
+  private final ClockDips dips;
   private long turnNanos;
   private long pausedNanos;
   private long lastTickNanos;
@@ -23,6 +25,7 @@ public final class NodeClock {
   public NodeClock(Environment env, long recalledMicros) {
     this.env = env;
     lastTickNanos = env.nanos();
+    dips = new ClockDips(lastTickNanos);
     cluster =
         new ClusterTime(
             ClockReading.between(env.wallMillis(), lastTickNanos, env.nanos()),
@@ -65,6 +68,11 @@ public final class NodeClock {
     return cluster.undisputedMillisAt(turnNanos(), wallMillis());
   }
 
+  /** {@link #earlierMillis}, or less if the time has lately stepped forward. */
+  public long millisForReaders() {
+    return Math.min(earlierMillis(), dips.lowered(wallMillis(), turnNanos()));
+  }
+
   /** That time of a write, or the earlier one while the clocks are split. It is for a worker. */
   public long undisputedMillis(long wallMillis) {
     return cluster.undisputedMillisAt(env.workerNanos(), wallMillis);
@@ -96,6 +104,7 @@ public final class NodeClock {
     tickOverdueNanos = now + 2 * intervalNanos;
     wakefulUntilNanos = lateNanos > LONG_PAUSE_NANOS ? 0 : now + LONG_PAUSE_NANOS;
     readWallMillis();
+    dips.note(cluster.millisAt(now), now);
   }
 
   /** Since when this node has run without a pause. */

@@ -4,7 +4,7 @@ import dev.understudy.process.web.Metrics;
 import dev.understudy.protocol.MeterSink;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.atomic.DoubleAdder;
 import java.util.function.Supplier;
 
 /** The counters and timers that a node's services have recorded. */
@@ -12,7 +12,7 @@ public final class ServiceSeries implements MeterSink {
   static final int MOST_NAMES = 200;
   private static final String OTHER = "(other)";
 
-  private final Map<String, LongAdder> counters = new ConcurrentHashMap<>();
+  private final Map<String, DoubleAdder> counters = new ConcurrentHashMap<>();
   private final Map<String, TimeHistogram> timers = new ConcurrentHashMap<>();
 
   @Override
@@ -22,7 +22,7 @@ public final class ServiceSeries implements MeterSink {
 
   @Override
   public void count(String name, long amount) {
-    named(counters, name, LongAdder::new).add(amount);
+    named(counters, name, DoubleAdder::new).add(amount);
   }
 
   @Override

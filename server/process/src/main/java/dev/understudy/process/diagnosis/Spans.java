@@ -15,6 +15,7 @@ import io.opentelemetry.api.trace.TraceState;
 import io.opentelemetry.api.trace.Tracer;
 import io.opentelemetry.context.Context;
 import io.opentelemetry.exporter.otlp.http.trace.OtlpHttpSpanExporter;
+import io.opentelemetry.exporter.otlp.http.trace.OtlpHttpSpanExporterBuilder;
 import io.opentelemetry.sdk.common.Clock;
 import io.opentelemetry.sdk.resources.Resource;
 import io.opentelemetry.sdk.trace.SdkTracerProvider;
@@ -32,7 +33,7 @@ final class Spans {
 
   /** Throws {@link IllegalArgumentException} unless the collector's address is an HTTP URL. */
   Spans(String collector, String process) {
-    OtlpHttpSpanExporter exporter = OtlpHttpSpanExporter.builder().setEndpoint(collector).build();
+    OtlpHttpSpanExporter exporter = exporterTo(collector).build();
     Resource node =
         Resource.builder()
             .put("service.name", "understudy")
@@ -45,6 +46,12 @@ final class Spans {
                 BatchSpanProcessor.builder(exporter).setScheduleDelay(BATCHED_FOR).build())
             .build()
             .get("dev.understudy");
+  }
+
+  static OtlpHttpSpanExporterBuilder exporterTo(String collector) {
+    return OtlpHttpSpanExporter.builder()
+        .setEndpoint(collector)
+        .setComponentLoader(CollectorSender.LOADER);
   }
 
   /** The call has only just been answered. */

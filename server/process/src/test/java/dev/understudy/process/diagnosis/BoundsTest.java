@@ -51,4 +51,15 @@ class BoundsTest {
     assertEquals(ServiceSeries.MOST_NAMES + 1, text.lines().filter(l -> l.contains("{")).count());
     assertTrue(text.contains("{name=\"(other)\"} 800") && text.contains("{name=\"user 0\"} 2"));
   }
+
+  @Test
+  void noAmountBreaksTheMetrics() {
+    ServiceSeries series = new ServiceSeries();
+    series.count("paid", Long.MAX_VALUE);
+    series.count("paid", 1);
+    series.time("took", Long.MAX_VALUE);
+    Metrics metrics = new Metrics();
+    series.measure(metrics);
+    assertTrue(metrics.toResponse().body().contains("{name=\"paid\"} 9.22"));
+  }
 }

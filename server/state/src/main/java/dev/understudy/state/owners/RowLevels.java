@@ -1,6 +1,7 @@
 package dev.understudy.state.owners;
 
 import dev.understudy.protocol.wire.Levels;
+import dev.understudy.service.consumers.GroupRows;
 import dev.understudy.service.rows.SystemGroups;
 import dev.understudy.state.mail.Marks;
 import dev.understudy.state.mail.OutboxTable;
@@ -23,7 +24,7 @@ public final class RowLevels {
       case MIRRORED, MIRRORED_OUTBOX, MIRRORED_SETTLED -> Levels.FIRST;
       case OUTBOX -> OutboxTable.isBundle(group, key) ? Levels.THIRD : Levels.FIRST;
       case RECEIVED -> Marks.areTermEnds(group, value) ? Levels.SECOND : Levels.FIRST;
-      case CONSUMERS -> Levels.THIRD;
+      case CONSUMERS -> GroupRows.isGeneration(key) ? Levels.FOURTH : Levels.THIRD;
       case ERASED -> Levels.THIRD;
       case IMPORTS -> Levels.THIRD;
     };
