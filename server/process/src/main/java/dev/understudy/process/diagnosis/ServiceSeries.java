@@ -22,7 +22,7 @@ public final class ServiceSeries implements MeterSink {
 
   @Override
   public void count(String name, long amount) {
-    named(counters, name, DoubleAdder::new).add(amount);
+    named(counters, name, DoubleAdder::new).add((double) amount);
   }
 
   @Override
