@@ -52,7 +52,7 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
   private static final int ARCHIVE = -2;
   private static final long LAST_SYNC_SECONDS = 5;
 
-  /** It looks for the saved partitions at every so many syncs, since there may be thousands. */
+  /** At every so many syncs it syncs an idle archive too, which shows that it still has that. */
   private static final int SYNCS_PER_LOOK = 40;
 
   private final Partitions partitions;
@@ -159,7 +159,8 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
       }
       env.execute(() -> tail.accept(starts.get(partition), partition));
     }
-    syncing = Waiting.inBackground("archive-sync", this::keepSyncing);
+    syncing = Waiting.inBackground("archive-sync", () -> guarded(this::keepSyncing));
+    var unused = Waiting.inBackground("archive-verify", () -> guarded(this::keepVerifying));
   }
 
   /** Its entries of that partition follow this state, which must stay. */
@@ -352,15 +353,31 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
     }
   }
 
-  private boolean keepSyncing() {
+  private void keepSyncing() throws IOException {
+    for (long syncs = 1; !closed; syncs++) {
+      sync(syncs % SYNCS_PER_LOOK == 0);
+      Waiting.millis(file.pauseMillis());
+    }
+    sync(true);
+    verify();
+    isVerified = true;
+  }
+
+  /** It has a thread of its own, since listing a large bucket would hold the archive's end back. */
+  private void keepVerifying() throws IOException {
+    long pauseMillis = directory.storage().verifyPause().toMillis();
+    for (Waiting.millis(pauseMillis); !closed; Waiting.millis(pauseMillis)) {
+      verify();
+    }
+  }
+
+  private void verify() throws IOException {
+    directory.storage().verify(Set.copyOf(savedFiles.values()));
+  }
+
+  private boolean guarded(Writing task) {
     try {
-      for (long syncs = 1; !closed; syncs++) {
-        sync(syncs % SYNCS_PER_LOOK == 0);
-        Waiting.millis(file.pauseMillis());
-      }
-      sync(true);
-      directory.storage().verify(Set.copyOf(savedFiles.values()), true);
-      isVerified = true;
+      task.run();
     } catch (Failure lost) {
       loss = lost;
       failure = lost;
@@ -370,13 +387,10 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
     return true;
   }
 
-  private void sync(boolean looksForAll) throws IOException {
-    if (looksForAll) {
-      directory.storage().verify(Set.copyOf(savedFiles.values()), false);
-    }
+  private void sync(boolean evenIfIdle) throws IOException {
     long heardNanos = allCaughtUpNanos();
     Archive.End end = env.call(this::written).join();
-    if (looksForAll || !end.equals(synced)) {
+    if (evenIfIdle || !end.equals(synced)) {
       file.sync(end);
       synced = end;
     }

@@ -33,9 +33,13 @@ record BackupDirectory(Storage storage) {
 
   Path requirePresent(Path file) {
     if (!has(file)) {
-      throw new IllegalArgumentException("the backup is incomplete: " + file + " is missing");
+      throw lacking(file);
     }
     return file;
+  }
+
+  IllegalArgumentException lacking(Path file) {
+    return new IllegalArgumentException("the backup is incomplete: " + file + " is missing");
   }
 
   BackupManifest read(Path manifest) throws IOException {
@@ -72,12 +76,18 @@ record BackupDirectory(Storage storage) {
 
   /** Deletes the other partitions' files and archives, and nothing that is not a backup's. */
   void deleteAllBut(Set<Path> kept) throws IOException {
-    storage.deleteAllBut(
-        kept,
-        name ->
-            SNAPSHOT.matcher(name).matches()
-                || name.matches(Packs.NAME)
-                || name.matches("log-[0-9]+\\.archive(-end)?"));
+    storage.deleteAllBut(kept, BackupDirectory::isOfABackup);
+  }
+
+  /** See {@link Storage#giveUpAllBut}. */
+  void giveUpAllBut(Set<Path> kept) throws IOException {
+    storage.giveUpAllBut(kept, BackupDirectory::isOfABackup);
+  }
+
+  private static boolean isOfABackup(String name) {
+    return SNAPSHOT.matcher(name).matches()
+        || name.matches(Packs.NAME)
+        || name.matches("log-[0-9]+\\.archive(-end)?");
   }
 
   SnapshotFile file(int partition, Position position) {

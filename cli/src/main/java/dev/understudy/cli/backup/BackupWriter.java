@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -111,13 +110,16 @@ public final class BackupWriter {
         raiseFormatOf(backup);
       }
       Archive earlier = new Archive(directory, backup);
-      Packs packs = new Packs(directory, backup, false);
-      Set<Integer> unsaved = unsavedIn(earlier, packs);
+      List<Optional<SnapshotFile>> intact = intactIn(earlier, new Packs(directory, backup));
+      Set<Integer> unsaved =
+          IntStream.range(0, intact.size())
+              .filter(at -> intact.get(at).isEmpty())
+              .boxed()
+              .collect(Collectors.toSet());
+      kept.set(intact.size() - unsaved.size());
       try (Archiver archiver =
           new Archiver(partitions, directory, backup, earlier, unsaved, menderWith(fetcher))) {
-        IntStream.range(0, partitions.count)
-            .filter(at -> !unsaved.contains(at))
-            .forEach(at -> archiver.relyOn(packs.fileOf(at, earlier.lastLeg(at).saved)));
+        intact.forEach(each -> each.ifPresent(archiver::relyOn));
         askForEnds();
         return goOnArchiving(backup, archiver, lasting);
       } finally {
@@ -138,30 +140,30 @@ public final class BackupWriter {
     }
   }
 
-  /** The partitions whose last saved state is missing or damaged. */
-  private Set<Integer> unsavedIn(Archive archive, Packs packs) {
-    List<Boolean> intact =
-        sweep.run(
-            "checking the backup",
-            PartitionSweep.QUESTIONS_AT_ONCE,
-            at -> isIntact(at, archive.lastLeg(at).saved, packs));
-    kept.set(Collections.frequency(intact, true));
-    return IntStream.range(0, intact.size())
-        .filter(at -> !intact.get(at))
-        .boxed()
-        .collect(Collectors.toSet());
+  /** Each partition's last saved state, as a restore finds it, unless it is missing or damaged. */
+  private List<Optional<SnapshotFile>> intactIn(Archive archive, Packs packs) {
+    return sweep.run(
+        "checking the backup",
+        PartitionSweep.QUESTIONS_AT_ONCE,
+        at -> intact(at, archive.lastLeg(at).saved, packs));
   }
 
-  private boolean isIntact(int partition, BackupManifest.Part listed, Packs packs)
+  private Optional<SnapshotFile> intact(int partition, BackupManifest.Part listed, Packs packs)
       throws IOException {
-    SnapshotFile file = packs.fileOf(partition, listed);
-    SnapshotFile.Contents contents = contentsOf(file);
-    boolean isIntact = contents != null && contents.part().equals(listed);
-    if (!isIntact) {
-      System.err.println(
-          file.path() + " is missing or damaged, so earlier times cannot be restored.");
+    String trouble;
+    try {
+      SnapshotFile file = packs.fileOf(partition, listed);
+      if (file.holds(listed)) {
+        return Optional.of(file);
+      }
+      trouble = file.path() + " is damaged";
+    } catch (IllegalArgumentException missing) {
+      trouble = String.valueOf(missing.getMessage());
     }
-    return isIntact;
+    System.err.printf(
+        "Partition %d is missing or damaged, so earlier times cannot be restored: %s.%n",
+        partition, trouble);
+    return Optional.empty();
   }
 
   /** Null if it is missing or damaged. */
@@ -251,6 +253,7 @@ public final class BackupWriter {
           awaitCommonMoment(backup.archived() ? archiver : null);
         }
         previousBackup.replaceWith(backup, Set.copyOf(files));
+        fetcher.deleteLeftovers();
         onWhole.accept(Instant.parse(backup.began()));
         if (archiver == null || archiving == null) {
           return report(backup, backup.began());
@@ -311,18 +314,43 @@ public final class BackupWriter {
     boolean archived = archiver != null && archiver.joinsSaved();
     saving.guard.whileWaiting();
     List<Saved> all = IntStream.range(0, partitions.count).mapToObj(saved::get).toList();
-    return new BackupManifest(
-        plan.cluster(),
-        plan.began(),
-        schema,
-        all.stream().map(Saved::part).toList(),
-        archived ? plan.starts() : List.of(),
-        all.stream()
-            .filter(each -> each.file.isPacked())
-            .map(each -> each.file.path())
-            .distinct()
-            .map(pack -> pack.getFileName().toString())
-            .toList());
+    BackupManifest backup =
+        new BackupManifest(
+            plan.cluster(),
+            plan.began(),
+            schema,
+            all.stream().map(Saved::part).toList(),
+            archived ? plan.starts() : List.of(),
+            all.stream()
+                .filter(each -> each.file.isPacked())
+                .map(each -> each.file.path())
+                .distinct()
+                .map(pack -> pack.getFileName().toString())
+                .toList());
+    requireFound(backup, all);
+    return backup;
+  }
+
+  /** A restore must find each state where it was checked, or else in a place that is intact. */
+  private void requireFound(BackupManifest backup, List<Saved> all) throws IOException {
+    Packs packs = new Packs(directory, backup);
+    sweep.run(
+        "finding each partition as a restore would",
+        PartitionSweep.QUESTIONS_AT_ONCE,
+        at -> requireFound(all.get(at), packs));
+  }
+
+  private SnapshotFile requireFound(Saved saved, Packs packs) throws IOException {
+    SnapshotFile found;
+    try {
+      found = packs.fileOf(saved.file.partition(), saved.part);
+    } catch (IllegalArgumentException missing) {
+      throw new Failure(missing.getMessage() + ". Run the command again.");
+    }
+    if (!found.equals(saved.file) && !found.holds(saved.part)) {
+      throw new Failure(found.path() + " is damaged. Run the command again.");
+    }
+    return found;
   }
 
   private List<SnapshotFile> usableFor(BackupManifest plan, boolean resumed) throws IOException {

@@ -22,6 +22,7 @@ import dev.understudy.state.snapshot.Frames;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -38,6 +39,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,9 @@ final class Fetcher implements AutoCloseable {
   private static final long BACKUPS_FIRST_NANOS = 3_000_000_000L;
 
   private static final int MOST_ATTEMPTS = 30;
+
+  /** Drafts, what has arrived of broken copies, and an archive that was being copied. */
+  private static final Pattern LEFTOVER = Pattern.compile("(draft|alone|copy)-.+|archive");
 
   private final Partitions partitions;
   private final Path scratch;
@@ -209,6 +214,17 @@ final class Fetcher implements AutoCloseable {
       sources.add(route.primary());
     }
     return sources;
+  }
+
+  /** Deletes what interrupted commands were fetching. No fetch may be under way. */
+  void deleteLeftovers() throws IOException {
+    try (DirectoryStream<Path> all = Files.newDirectoryStream(scratch)) {
+      for (Path each : all) {
+        if (LEFTOVER.matcher(each.getFileName().toString()).matches()) {
+          Files.deleteIfExists(each);
+        }
+      }
+    }
   }
 
   @Override

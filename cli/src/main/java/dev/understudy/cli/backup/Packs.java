@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Files that each hold many small partitions' states, end to end, and then their list. An instance
@@ -29,33 +30,50 @@ final class Packs {
   private static final Codec<List<Listed>> LIST = Records.listOf(Records.codec(Listed.class));
 
   private final BackupDirectory directory;
-  private final Map<Listed, SnapshotFile> packed = new HashMap<>();
+  private final Map<Listed, List<SnapshotFile>> packed = new HashMap<>();
+
+  /** Why one of the packs cannot be used. That matters only to a state which is nowhere else. */
+  private @Nullable String trouble;
 
   /** A state, which begins where the one before it ends. */
   record Listed(int partition, BackupManifest.Part part) {}
 
-  /**
-   * Reads the lists of a backup's packs.
-   *
-   * @param needsAll whether to refuse one that is missing or damaged, and not only its states
-   */
-  Packs(BackupDirectory directory, BackupManifest backup, boolean needsAll) throws IOException {
+  /** Reads the lists of a backup's packs. */
+  Packs(BackupDirectory directory, BackupManifest backup) throws IOException {
     this.directory = directory;
     for (String name : backup.packs()) {
       try {
-        packed.putAll(
-            read(directory.storage(), directory.requirePresent(directory.path().resolve(name))));
+        read(directory.storage(), directory.requirePresent(directory.path().resolve(name)))
+            .forEach(
+                (state, file) ->
+                    packed.computeIfAbsent(state, absent -> new ArrayList<>(1)).add(file));
       } catch (IllegalArgumentException unusable) {
-        if (needsAll) {
-          throw unusable;
-        }
+        trouble = unusable.getMessage();
       }
     }
   }
 
-  SnapshotFile fileOf(int partition, BackupManifest.Part part) {
-    SnapshotFile found = packed.get(new Listed(partition, part));
-    return found != null ? found : directory.file(partition, part.position());
+  /**
+   * A state that was damaged and saved again is in several places, and then this is one that is
+   * intact, if any is. Both a restore and the command that vouches for a backup ask here.
+   *
+   * @throws IllegalArgumentException if it is in none
+   */
+  SnapshotFile fileOf(int partition, BackupManifest.Part part) throws IOException {
+    List<SnapshotFile> places =
+        new ArrayList<>(packed.getOrDefault(new Listed(partition, part), List.of()));
+    SnapshotFile own = directory.file(partition, part.position());
+    if (directory.has(own.path())) {
+      places.add(own);
+    } else if (places.isEmpty()) {
+      throw trouble != null ? new IllegalArgumentException(trouble) : directory.lacking(own.path());
+    }
+    for (SnapshotFile each : places.subList(1, places.size())) {
+      if (each.holds(part)) {
+        return each;
+      }
+    }
+    return places.get(0);
   }
 
   /** Ends a file of those states with their list, and returns the name that it is to have. */

@@ -13,7 +13,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a directory holds when a backup into it begins, and the rules for replacing that. */
@@ -25,7 +24,7 @@ final class PreviousBackup {
   /** Read first, since a new archive would fall behind while a long one is gone through. */
   private final List<Position> ends;
 
-  /** The saved states of its archive's legs. */
+  /** The saved states of its archive's later legs. */
   private final List<Path> legFiles = new ArrayList<>();
 
   /** Refuses a directory that this cluster's backup must not go into now. */
@@ -88,8 +87,8 @@ final class PreviousBackup {
       return IntStream.range(0, saved.size())
           .mapToObj(
               at -> {
-                archive
-                    .legs(at)
+                archive.legs(at).stream()
+                    .skip(1)
                     .forEach(
                         restoreChain ->
                             legFiles.add(directory.file(at, restoreChain.saved.position()).path()));
@@ -117,9 +116,19 @@ final class PreviousBackup {
 
   /** Without this, what failed runs have left would keep a full disk full. */
   void deleteLeftovers(List<SnapshotFile> wanted) throws IOException {
-    deleteAllBut(
-        finished,
-        Stream.concat(wanted.stream().map(SnapshotFile::path), legFiles.stream()).toList());
+    Set<Path> kept = new HashSet<>(legFiles);
+    wanted.forEach(each -> kept.add(each.path()));
+    if (finished != null) {
+      kept.addAll(List.of(directory.archive(finished), directory.archiveEnd(finished)));
+      finished.packs().forEach(name -> kept.add(directory.path().resolve(name)));
+      for (int partition = 0; partition < finished.parts().size(); partition++) {
+        kept.add(directory.file(partition, finished.parts().get(partition).position()).path());
+      }
+    }
+    // Only the archive names those, so nothing could stand for one that a listing has lacked.
+    if (legFiles.stream().allMatch(directory::has)) {
+      directory.giveUpAllBut(kept);
+    }
   }
 
   /**
@@ -132,14 +141,21 @@ final class PreviousBackup {
     if (backup.archived()) {
       needed.addAll(List.of(directory.archive(backup), directory.archiveEnd(backup)));
     }
-    try (Closeable unused = finished == null ? null : awaitLock()) {
+    try (Closeable unused =
+        finished == null
+            ? null
+            : awaitLock("It stays, and `backup --resume` finishes the new one later.")) {
       directory.storage().commit(directory.finished(), backup.toBytes(), needed);
     }
     directory.storage().remove(directory.unfinished());
+    if (finished != null) {
+      // A bucket has no lock, so a reader of the old one may have come just before the commit.
+      awaitLock("The new one is whole, and the next backup deletes the old one's files.").close();
+    }
     directory.deleteAllBut(needed);
   }
 
-  private Closeable awaitLock() throws IOException {
+  private Closeable awaitLock(String otherwise) throws IOException {
     ProgressLine line = new ProgressLine();
     long deadline = System.nanoTime() + partitions.patience.toNanos();
     for (; System.nanoTime() < deadline; Waiting.millis(100)) {
@@ -149,24 +165,12 @@ final class PreviousBackup {
       }
       line.show("waiting until the last backup is no longer read");
     }
-    throw inUse("It stays, and `backup --resume` finishes the new one later.");
+    throw inUse(otherwise);
   }
 
   private Failure inUse(String consequence) {
     return new Failure(
         "a restore or a replay is reading the backup in %s. %s"
             .formatted(directory.path(), consequence));
-  }
-
-  private void deleteAllBut(@Nullable BackupManifest backup, List<Path> more) throws IOException {
-    Set<Path> kept = new HashSet<>(more);
-    if (backup != null) {
-      kept.addAll(List.of(directory.archive(backup), directory.archiveEnd(backup)));
-      backup.packs().forEach(name -> kept.add(directory.path().resolve(name)));
-      for (int partition = 0; partition < backup.parts().size(); partition++) {
-        kept.add(directory.file(partition, backup.parts().get(partition).position()).path());
-      }
-    }
-    directory.deleteAllBut(kept);
   }
 }

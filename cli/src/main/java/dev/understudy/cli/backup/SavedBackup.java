@@ -49,7 +49,7 @@ public final class SavedBackup implements AutoCloseable {
       throw new Failure("the backup in " + from.root() + " is just being replaced: try again");
     }
     lock = taken;
-    packs = new Packs(directory, manifest, true);
+    packs = new Packs(directory, manifest);
     archive = manifest.archived() ? new Archive(directory, manifest, places) : null;
   }
 
@@ -157,10 +157,8 @@ public final class SavedBackup implements AutoCloseable {
     return leg(partition).saved;
   }
 
-  SnapshotFile file(int partition) {
-    SnapshotFile file = packs.fileOf(partition, saved(partition));
-    directory.requirePresent(file.path());
-    return file;
+  SnapshotFile file(int partition) throws IOException {
+    return packs.fileOf(partition, saved(partition));
   }
 
   /** Reads a partition's saved state, and refuses one that the manifest does not list. */
@@ -173,7 +171,8 @@ public final class SavedBackup implements AutoCloseable {
     return listed(partition, file(partition).readGroups(taker));
   }
 
-  private SnapshotFile.Contents listed(int partition, SnapshotFile.Contents contents) {
+  private SnapshotFile.Contents listed(int partition, SnapshotFile.Contents contents)
+      throws IOException {
     if (!contents.part().equals(leg(partition).saved)) {
       throw new SnapshotFile.Damaged(
           file(partition).path(), "it is not the file that the manifest lists");

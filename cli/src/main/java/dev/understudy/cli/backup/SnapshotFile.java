@@ -95,6 +95,15 @@ record SnapshotFile(
     return read((group, key, value) -> {});
   }
 
+  /** Whether it is that state, and intact. */
+  boolean holds(BackupManifest.Part part) throws IOException {
+    try {
+      return check().part().equals(part);
+    } catch (Damaged damaged) {
+      return false;
+    }
+  }
+
   /** A block's rows are given only once it has passed its checksum. */
   Contents read(ChangesSinceSave.RowTaker taker) throws IOException {
     return readRuns((group, count, bytes) -> (key, value) -> taker.accept(group, key, value));

@@ -8,6 +8,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -26,14 +27,15 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** The objects under one prefix of an S3 bucket. The library repeats requests that fail. */
 final class Bucket implements Closeable {
@@ -66,8 +68,12 @@ final class Bucket implements Closeable {
     root = Path.of(name + path);
   }
 
-  /** All that the library would otherwise look for is given, so it asks no metadata service. */
   static Bucket at(String address, Map<String, String> environment) {
+    return at(address, environment, Duration.ofSeconds(30));
+  }
+
+  /** All that the library would otherwise look for is given, so it asks no metadata service. */
+  static Bucket at(String address, Map<String, String> environment, Duration longestSilence) {
     Matcher parts = ADDRESS.matcher(address);
     if (!parts.matches() || address.matches(".*/\\.\\.?(/.*)?")) {
       throw new IllegalArgumentException(address + " is not of the form s3://BUCKET/PREFIX");
@@ -85,8 +91,7 @@ final class Bucket implements Closeable {
                         ? AwsBasicCredentials.create(id, secret)
                         : AwsSessionCredentials.create(id, secret, token)))
             .defaultsMode(DefaultsMode.STANDARD)
-            .httpClientBuilder(
-                UrlConnectionHttpClient.builder().socketTimeout(Duration.ofSeconds(30)))
+            .httpClient(new WholeExchanges(longestSilence))
             // Content-MD5 covers each upload, and unlike the newer checksums every store takes it.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
@@ -168,7 +173,7 @@ final class Bucket implements Closeable {
     }
   }
 
-  /** As bytes, since the library repeats only a download that it reads itself. */
+  /** An answer that does not announce its length may have been cut unnoticed. */
   byte[] get(String key, long offset, int length) throws IOException {
     String range = "bytes=" + offset + "-" + (offset + length - 1);
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
@@ -188,19 +193,35 @@ final class Bucket implements Closeable {
 
   /** All pages, in the order of the keys. */
   List<Listed> list(String folder) throws IOException {
-    return call(
-        () ->
-            client
-                .listObjectsV2Paginator(request -> request.bucket(name).prefix(prefix + folder))
-                .contents()
-                .stream()
-                .map(
-                    each ->
-                        new Listed(
-                            each.key().substring(prefix.length()),
-                            each.size(),
-                            each.lastModified()))
-                .toList());
+    List<Listed> all = new ArrayList<>();
+    for (String token = null; ; ) {
+      ListObjectsV2Response page = page(folder, token);
+      for (S3Object each : page.contents()) {
+        all.add(
+            new Listed(each.key().substring(prefix.length()), each.size(), each.lastModified()));
+      }
+      if (!page.isTruncated()) {
+        return all;
+      }
+      token = page.nextContinuationToken();
+    }
+  }
+
+  /** The library would take an empty body for a last page without objects. */
+  private ListObjectsV2Response page(String folder, @Nullable String token) throws IOException {
+    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+      ListObjectsV2Response page =
+          call(
+              () ->
+                  client.listObjectsV2(
+                      request ->
+                          request.bucket(name).prefix(prefix + folder).continuationToken(token)));
+      if (page.isTruncated() != null
+          && (!page.isTruncated() || page.nextContinuationToken() != null)) {
+        return page;
+      }
+    }
+    throw new IOException("%s gives no whole listing of %s".formatted(address, folder));
   }
 
   void delete(String key) throws IOException {

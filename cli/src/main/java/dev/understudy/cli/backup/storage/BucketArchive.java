@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -48,15 +49,14 @@ final class BucketArchive implements Storage.Appender {
 
   /** As far as none is missing. */
   static List<Piece> piecesOf(Bucket bucket, String name, Log log) throws IOException {
-    Map<String, Long> sizes = new HashMap<>();
-    bucket.list(FOLDER + name + ".").forEach(each -> sizes.put(each.key(), each.bytes()));
+    Sizes sizes = new Sizes(bucket, FOLDER + name + ".");
     List<Piece> pieces = new ArrayList<>();
     long offset = 0;
     for (int at = 0; at < log.spans().size(); at++) {
       long end = at + 1 < log.spans().size() ? log.spans().get(at + 1).offset() : log.bytes();
       while (offset < end) {
         String key = keyOf(name, log.spans().get(at).term(), offset);
-        long bytes = Math.min(end - offset, sizes.getOrDefault(key, 0L));
+        long bytes = Math.min(end - offset, sizes.of(key));
         if (bytes == 0) {
           return pieces;
         }
@@ -68,9 +68,10 @@ final class BucketArchive implements Storage.Appender {
   }
 
   /** Whether an object is of an earlier term, and of none of that state's archives. */
-  static boolean isLeftOver(String key, Control.State state) {
+  static boolean isLeftOver(String key, Control.State state, Predicate<String> isOfABackup) {
     Matcher parts = KEY.matcher(key);
     return parts.matches()
+        && isOfABackup.test(parts.group(1))
         && Long.parseLong(parts.group(2), 16) < state.term()
         && !state.archives().containsKey(parts.group(1));
   }

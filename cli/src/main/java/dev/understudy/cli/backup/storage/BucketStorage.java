@@ -16,6 +16,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,9 +36,6 @@ import org.jspecify.annotations.Nullable;
  * Control} says which count. See journal/object-storage.md.
  */
 public final class BucketStorage implements Storage {
-  static final String WRITER = "writer";
-
-  private static final String READER = "reader";
   private static final String KEPT = "kept.json";
   private static final long LOOK_MILLIS = 500;
 
@@ -47,6 +46,11 @@ public final class BucketStorage implements Storage {
   final Map<String, Version> files = new ConcurrentHashMap<>();
 
   private final Map<String, List<Piece>> archives = new ConcurrentHashMap<>();
+
+  /** The kept versions that the listing has lacked. That does not prove them gone. */
+  private final Set<String> unlisted = ConcurrentHashMap.newKeySet();
+
+  private volatile @Nullable Version keptList;
   private volatile @Nullable Control control;
   private @Nullable Presence presence;
   private @Nullable Path scratch;
@@ -94,6 +98,9 @@ public final class BucketStorage implements Storage {
             : Json.parse(KEPT, pieces.open(list.pieces(), 0).readAllBytes(), Kept.class).versions;
     files.clear();
     archives.clear();
+    unlisted.clear();
+    kept.stream().filter(id -> !all.containsKey(id)).forEach(unlisted::add);
+    keptList = list;
     all.values().stream()
         .filter(each -> kept.contains(each.id()) || each.term() >= state.sinceTerm())
         .filter(each -> each.term() <= state.term() && !each.name().endsWith(".json"))
@@ -105,7 +112,7 @@ public final class BucketStorage implements Storage {
     for (Map.Entry<String, String> manifest : state.manifests().entrySet()) {
       Version found = all.get(manifest.getValue());
       if (found == null) {
-        throw new Failure("the object of %s in %s is missing".formatted(manifest.getKey(), bucket));
+        throw missing(manifest.getKey());
       }
       files.put(manifest.getKey(), found);
     }
@@ -115,9 +122,9 @@ public final class BucketStorage implements Storage {
 
   @Override
   public Path beginWriting() throws IOException {
-    Presence own = appearAs(WRITER);
+    Presence own = appearAs(Presence.WRITER);
     long deadline = System.nanoTime() + Presence.LAPSE.plusSeconds(5).toNanos();
-    for (; own.sees(WRITER); Waiting.millis(LOOK_MILLIS)) {
+    for (; own.sees(Presence.WRITER); Waiting.millis(LOOK_MILLIS)) {
       if (System.nanoTime() > deadline) {
         throw new Failure("another backup is running in " + bucket + ". Nothing was changed.");
       }
@@ -177,7 +184,11 @@ public final class BucketStorage implements Storage {
 
   @Override
   public long size(Path file) throws IOException {
-    return piecesOf(file).stream().mapToLong(Piece::bytes).sum();
+    return bytesIn(piecesOf(file));
+  }
+
+  private static long bytesIn(List<Piece> pieces) {
+    return pieces.stream().mapToLong(Piece::bytes).sum();
   }
 
   @Override
@@ -189,7 +200,12 @@ public final class BucketStorage implements Storage {
   @Override
   public InputStream open(Path file, long offset) throws IOException {
     byte[] end = endIn(file);
-    return end != null ? new ByteArrayInputStream(end) : pieces.open(piecesOf(file), offset);
+    if (end != null) {
+      return new ByteArrayInputStream(end);
+    }
+    return offset == 0 && state().archives().containsKey(nameOf(file))
+        ? new ReadAhead(bucket, piecesOf(file))
+        : pieces.open(piecesOf(file), offset);
   }
 
   @Override
@@ -200,8 +216,12 @@ public final class BucketStorage implements Storage {
   }
 
   @Override
-  public Object identityOf(Path manifest) throws IOException {
-    return new Control(bucket).state().manifests().getOrDefault(nameOf(manifest), "");
+  public Object identityOf(Path manifest) {
+    return versionIn(state(), manifest);
+  }
+
+  private static String versionIn(State state, Path manifest) {
+    return state.manifests().getOrDefault(nameOf(manifest), "");
   }
 
   @Override
@@ -224,11 +244,10 @@ public final class BucketStorage implements Storage {
 
   @Override
   public void replace(Path manifest, byte[] bytes) throws IOException {
-    replace(manifest, bytes, UnaryOperator.identity());
+    enact(write(nameOf(manifest), bytes), UnaryOperator.identity());
   }
 
-  private void replace(Path manifest, byte[] bytes, UnaryOperator<State> also) throws IOException {
-    Version version = write(nameOf(manifest), bytes);
+  private void enact(Version version, UnaryOperator<State> also) throws IOException {
     control()
         .change(
             state -> {
@@ -241,17 +260,23 @@ public final class BucketStorage implements Storage {
 
   @Override
   public void commit(Path manifest, byte[] bytes, Set<Path> needed) throws IOException {
-    verify(needed, true);
-    replace(manifest, bytes, keeping(needed));
+    Version version = write(nameOf(manifest), bytes);
+    Version list = writeKept(versionsOf(needed));
+    verify(needed, List.of(version, list));
+    enact(version, keeping(list, needed));
+    keptList = list;
+  }
+
+  private Version writeKept(Set<String> versions) throws IOException {
+    return write(KEPT, Json.utf8(new Kept(versions)));
   }
 
   /** What it returns makes those the only files that count, but for this term's and later ones. */
-  private UnaryOperator<State> keeping(Set<Path> kept) throws IOException {
-    String list = write(KEPT, Json.utf8(new Kept(versionsOf(kept)))).id();
+  private UnaryOperator<State> keeping(Version list, Set<Path> kept) {
     return state -> {
       Map<String, Log> logs = new HashMap<>(state.archives());
       logs.keySet().removeIf(name -> !kept.contains(root().resolve(name)));
-      return state.keeping(list).withArchives(logs);
+      return state.keeping(list.id()).withArchives(logs);
     };
   }
 
@@ -276,19 +301,37 @@ public final class BucketStorage implements Storage {
     files.remove(nameOf(manifest));
   }
 
+  /** A bucket does not fill up, so their objects stay until a new backup has been committed. */
+  @Override
+  public void giveUpAllBut(Set<Path> kept, Predicate<String> isOfABackup) throws IOException {
+    Set<String> versions = versionsOf(kept);
+    versions.addAll(unlisted);
+    Version list = writeKept(versions);
+    verify(Set.of(), List.of(list));
+    control().change(keeping(list, kept));
+    keptList = list;
+    forgetAllBut(kept);
+  }
+
+  /** Returns the versions that are left. */
+  private Set<String> forgetAllBut(Set<Path> kept) {
+    Set<String> used = versionsOf(kept);
+    used.addAll(state().manifests().values());
+    files.values().removeIf(each -> !used.contains(each.id()));
+    return used;
+  }
+
   /** It deletes only what no successor can take up, so it may be as late as it likes. */
   @Override
   public void deleteAllBut(Set<Path> kept, Predicate<String> isOfABackup) throws IOException {
-    control().change(keeping(kept));
     State state = state();
-    Set<String> used = versionsOf(kept);
-    used.addAll(state.manifests().values());
-    files.values().removeIf(each -> !used.contains(each.id()));
+    Set<String> used = forgetAllBut(kept);
     List<String> doomed = new ArrayList<>();
     for (Bucket.Listed each : bucket.list("")) {
       String id = Versions.idOf(each.key());
       if (id.isEmpty()
-          ? BucketArchive.isLeftOver(each.key(), state) || Shares.isLeftOver(each.key(), state)
+          ? BucketArchive.isLeftOver(each.key(), state, isOfABackup)
+              || Shares.isLeftOver(each.key(), state)
           : Versions.termOf(id) < state.term() && !used.contains(id)) {
         doomed.add(each.key());
       }
@@ -310,50 +353,68 @@ public final class BucketStorage implements Storage {
   }
 
   @Override
-  public void verify(Set<Path> needed, boolean isLast) throws IOException {
-    if (!isLast) {
-      return;
-    }
-    Map<String, Version> there = Versions.list(bucket);
+  public Duration verifyPause() {
+    return Duration.ofSeconds(30);
+  }
+
+  @Override
+  public void verify(Set<Path> needed) throws IOException {
+    verify(needed, Stream.ofNullable(keptList).toList());
+  }
+
+  /** What is expected is fixed before it lists, since other threads go on writing. */
+  private void verify(Set<Path> needed, List<Version> more) throws IOException {
+    List<Version> expected = new ArrayList<>(more);
     for (Path file : needed) {
       Version version = files.get(nameOf(file));
       Log log = state().archives().get(nameOf(file));
-      boolean isWhole =
-          log != null
-              ? BucketArchive.piecesOf(bucket, nameOf(file), log).stream()
-                      .mapToLong(Piece::bytes)
-                      .sum()
-                  == log.bytes()
-              : endIn(file) != null || (version != null && version.equals(there.get(version.id())));
-      if (!isWhole) {
-        throw new Failure("an object of %s in %s is missing".formatted(nameOf(file), bucket));
+      if (version != null) {
+        expected.add(version);
+      } else if (log == null
+          ? endIn(file) == null
+          : bytesIn(BucketArchive.piecesOf(bucket, nameOf(file), log)) < log.bytes()) {
+        throw missing(nameOf(file));
+      }
+    }
+    Sizes sizes = new Sizes(bucket, Versions.FOLDER);
+    for (Version each : expected) {
+      if (!sizes.showAll(each.pieces())) {
+        throw missing(each.name());
       }
     }
   }
 
-  /** Keys that may only read cannot show themselves, and may find the backup gone. */
+  private Failure missing(String name) {
+    return new Failure("an object of %s in %s is missing".formatted(name, bucket));
+  }
+
+  /**
+   * A backup looks for readers after its commit, and a reader for a commit after it has appeared,
+   * so one of them sees the other. Keys that may only read cannot appear, and may find it gone.
+   */
   @Override
-  public Closeable tryToRead(Path manifest) {
+  public @Nullable Closeable tryToRead(Path manifest) throws IOException {
+    Closeable shown = () -> {};
     try {
-      return appearAs(READER);
+      shown = appearAs(Presence.READER);
     } catch (IOException unwritten) {
       System.err.println("A new backup may replace this one meanwhile: " + unwritten.getMessage());
-      return () -> {};
     }
+    if (versionIn(new Control(bucket).state(), manifest).equals(identityOf(manifest))) {
+      return shown;
+    }
+    shown.close();
+    return null;
   }
 
   @Override
   public @Nullable Closeable tryToReplace(Path manifest) throws IOException {
-    return presence().sees(READER) ? null : () -> {};
+    return presence().sees(Presence.READER) ? null : () -> {};
   }
 
   private synchronized void leave() {
-    try {
-      if (presence != null) {
-        presence.close();
-      }
-    } catch (IOException unreached) {
-      // It lapses by itself.
+    if (presence != null) {
+      presence.close();
     }
     if (scratch != null && Files.exists(scratch)) {
       Linux.deleteTree(scratch);

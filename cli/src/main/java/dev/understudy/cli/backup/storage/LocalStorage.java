@@ -13,6 +13,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -99,6 +100,11 @@ public record LocalStorage(Path root) implements Storage {
   }
 
   @Override
+  public void giveUpAllBut(Set<Path> kept, Predicate<String> isOfABackup) throws IOException {
+    deleteAllBut(kept, isOfABackup);
+  }
+
+  @Override
   public void deleteAllBut(Set<Path> kept, Predicate<String> isOfABackup) throws IOException {
     for (Path file : list()) {
       if (!kept.contains(file) && isOfABackup.test(file.getFileName().toString())) {
@@ -156,7 +162,12 @@ public record LocalStorage(Path root) implements Storage {
   }
 
   @Override
-  public void verify(Set<Path> files, boolean isLast) {
+  public Duration verifyPause() {
+    return Duration.ofSeconds(10);
+  }
+
+  @Override
+  public void verify(Set<Path> files) {
     for (Path each : files) {
       if (!exists(each)) {
         throw new Failure(each + " is missing");

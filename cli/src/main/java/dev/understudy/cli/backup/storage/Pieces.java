@@ -75,6 +75,10 @@ final class Pieces {
       }
     }
     loading.run();
+    return await(loading);
+  }
+
+  static byte[] await(FutureTask<byte[]> loading) throws IOException {
     try {
       return Objects.requireNonNull(loading.get());
     } catch (ExecutionException | InterruptedException failure) {

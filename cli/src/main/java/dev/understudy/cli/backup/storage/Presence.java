@@ -8,6 +8,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.regex.Pattern;
 
 /**
  * Shows others that a command is at work in a bucket, by an object that it keeps rewriting. That is
@@ -17,12 +20,23 @@ final class Presence implements Closeable {
   /** One that has not been rewritten for so long, by the store's clock, has ended. */
   static final Duration LAPSE = Duration.ofSeconds(10);
 
+  static final String WRITER = "writer";
+  static final String READER = "reader";
+
   private static final String FOLDER = "busy/";
+  private static final Pattern KEY =
+      Pattern.compile(
+          "%s(%s|%s|%s)\\.[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}"
+              .formatted(FOLDER, WRITER, READER, Shares.ROLE));
   private static final long PAUSE_MILLIS = 2000;
 
   private final Bucket bucket;
   private final String key;
-  private boolean isClosed;
+
+  /** Renewals may overlap, and none may follow the deletion. */
+  private final ReadWriteLock closing = new ReentrantReadWriteLock();
+
+  private volatile boolean isClosed;
 
   Presence(Bucket bucket, String role) throws IOException {
     this.bucket = bucket;
@@ -31,28 +45,34 @@ final class Presence implements Closeable {
     var unused = Waiting.inBackground("presence", this::keepRenewing);
   }
 
-  private synchronized boolean renew() throws IOException {
-    if (!isClosed) {
-      bucket.put(key, Instant.now().toString().getBytes(StandardCharsets.UTF_8));
+  private boolean renew() throws IOException {
+    closing.readLock().lock();
+    try {
+      if (!isClosed) {
+        bucket.put(key, Instant.now().toString().getBytes(StandardCharsets.UTF_8));
+      }
+      return true;
+    } finally {
+      closing.readLock().unlock();
     }
-    return !isClosed;
   }
 
+  /**
+   * None waits for the one before, since one stalled request outlasts a lapse. The command's own
+   * requests report a store that stays away.
+   */
   private boolean keepRenewing() {
-    for (boolean isOpen = true; isOpen; ) {
+    while (!isClosed) {
       Waiting.millis(PAUSE_MILLIS);
-      try {
-        isOpen = renew();
-      } catch (IOException unreached) {
-        // The command's own requests report a store that stays away.
-      }
+      var unused = Waiting.inBackground("presence", this::renew);
     }
     return true;
   }
 
   /** Whether another with that role is there. It deletes what those that have ended have left. */
   boolean sees(String role) throws IOException {
-    List<Bucket.Listed> all = bucket.list(FOLDER);
+    List<Bucket.Listed> all =
+        bucket.list(FOLDER).stream().filter(each -> KEY.matcher(each.key()).matches()).toList();
     Instant oldest =
         all.stream()
             .map(Bucket.Listed::modified)
@@ -71,10 +91,17 @@ final class Presence implements Closeable {
   }
 
   @Override
-  public synchronized void close() throws IOException {
-    if (!isClosed) {
-      isClosed = true;
-      bucket.delete(key);
+  public void close() {
+    closing.writeLock().lock();
+    try {
+      if (!isClosed) {
+        isClosed = true;
+        bucket.delete(key);
+      }
+    } catch (IOException unreached) {
+      // It lapses by itself.
+    } finally {
+      closing.writeLock().unlock();
     }
   }
 }

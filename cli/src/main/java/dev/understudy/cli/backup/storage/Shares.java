@@ -20,8 +20,10 @@ import org.jspecify.annotations.Nullable;
  * in the first's term, and hands in an account of it.
  */
 public final class Shares {
+  static final String ROLE = "[0-9]{1,4}-of-[0-9]{1,4}";
+
   private static final String FOLDER = "shares/";
-  private static final Pattern KEY = Pattern.compile(FOLDER + "([0-9a-f]{8})\\.[^/]+");
+  private static final Pattern KEY = Pattern.compile(FOLDER + "([0-9a-f]{8})\\." + ROLE);
   private static final long LOOK_MILLIS = 250;
 
   private final BucketStorage storage;
@@ -59,7 +61,7 @@ public final class Shares {
       String id = control.state().manifests().get(plan.getFileName().toString());
       if (id != null
           && Versions.termOf(id) == control.state().term()
-          && own.sees(BucketStorage.WRITER)) {
+          && own.sees(Presence.WRITER)) {
         storage.load(control);
         return storage.scratch();
       }
@@ -80,7 +82,7 @@ public final class Shares {
         throw new Failure(
             "part 1 has not finished this backup. Run all parts again, with --resume.");
       }
-      isLed = storage.presence().sees(BucketStorage.WRITER);
+      isLed = storage.presence().sees(Presence.WRITER);
     }
   }
 

@@ -5,6 +5,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -47,7 +48,7 @@ public interface Storage extends Closeable {
   /** The file on this machine, for random reads. It lasts until this is closed. */
   Path local(Path file) throws IOException;
 
-  /** Changes whenever the manifest is replaced. */
+  /** Tells the manifest that {@link #open} would give from any that replaces it. */
   Object identityOf(Path manifest) throws IOException;
 
   /** Moves a draft here. It is durable after the next {@link #sync} or {@link #commit}. */
@@ -63,18 +64,20 @@ public interface Storage extends Closeable {
 
   void remove(Path manifest) throws IOException;
 
-  /** Deletes the other files whose names are a backup's. */
+  /** Before a new backup is saved: the other files whose names are a backup's no longer count. */
+  void giveUpAllBut(Set<Path> kept, Predicate<String> isOfABackup) throws IOException;
+
+  /** After a commit: deletes the other files whose names are a backup's. */
   void deleteAllBut(Set<Path> kept, Predicate<String> isOfABackup) throws IOException;
 
   /** Drops what follows so many bytes. */
   Appender append(Path archive, Path endFile, long bytes) throws IOException;
 
-  /**
-   * Fails if any of those is gone.
-   *
-   * @param isLast whether the command's success rests on it. Otherwise it may not look.
-   */
-  void verify(Set<Path> files, boolean isLast) throws IOException;
+  /** Fails if any of those is gone. */
+  void verify(Set<Path> files) throws IOException;
+
+  /** How long a running archive waits before it verifies its files again. */
+  Duration verifyPause();
 
   /** Keeps the manifest from being replaced. It is null while that is being done. */
   @Nullable Closeable tryToRead(Path manifest) throws IOException;
