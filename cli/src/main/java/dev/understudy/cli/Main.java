@@ -9,7 +9,9 @@ import dev.understudy.process.NodeCommand;
 import dev.understudy.process.support.Json;
 import dev.understudy.process.support.Termination;
 import dev.understudy.runtime.LogPipe;
+import dev.understudy.runtime.Natives;
 import dev.understudy.runtime.SetupException;
+import dev.understudy.state.compression.Zstandard;
 import dev.understudy.workload.scenario.ScenarioException;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -47,6 +49,10 @@ import picocli.CommandLine.ScopeType;
     usageHelpWidth = 100)
 public final class Main {
   private static final List<String> SERVERS = List.of("node", "manager", "gateway");
+
+  /** These never meet a compressed row, so they start without unpacking that library. */
+  private static final List<String> WITHOUT_ROWS =
+      List.of("call", "check", "cluster", "gateway", "keys", "merge", "status", "watch");
 
   private Main() {}
 
@@ -130,7 +136,22 @@ public final class Main {
     IdleOptions.check(
         commands.get(commands.size() - 1),
         command != null && SERVERS.contains(command.commandSpec().name()));
+    if (command != null
+        && !WITHOUT_ROWS.contains(command.commandSpec().name())
+        && commands.stream()
+            .noneMatch(each -> each.isUsageHelpRequested() || each.isVersionHelpRequested())) {
+      loadNatives(command.commandSpec().commandLine());
+    }
     return new CommandLine.RunLast().execute(parsed);
+  }
+
+  /** At the start, so that a machine which cannot load them says so before anything is changed. */
+  private static void loadNatives(CommandLine command) {
+    try {
+      Natives.load("zstd", directory -> Zstandard.load(directory.toString()));
+    } catch (SetupException unloaded) {
+      throw new CommandLine.ExecutionException(command, "", unloaded);
+    }
   }
 
   /** The JVM puts this character in the place of bytes that it could not decode. */

@@ -43,7 +43,7 @@ public final class NodeStretch implements ReplayInput {
   public NodeStretch(Path nodeDirectory, int loopNumber, int partition) throws IOException {
     this.partition = partition;
     copy = ScratchCopy.of(nodeDirectory, loopNumber, partition);
-    Migration.run(copy.directory(), copy.directory(), note -> {});
+    Migration.run(copy.directory(), note -> {});
     loop = new BlockingLoop(copy.directory());
   }
 

@@ -129,8 +129,7 @@ public final class Server implements Endpoints.Roles {
     }
     for (int loop = 0; loop < subdirectories.size(); loop++) {
       Path directory = options.directory.resolve(subdirectories.get(loop));
-      Migration.run(
-          directory, options.directory.resolve("native"), LoggerFactory.getLogger(name)::warn);
+      Migration.run(directory, LoggerFactory.getLogger(name)::warn);
       String loopName = subdirectories.size() == 1 ? name : name + "." + loop;
       Address listen = options.listening(options.address(loop).port());
       host(

@@ -11,6 +11,7 @@ import dev.understudy.state.DiskStore;
 import dev.understudy.state.engine.Owner;
 import dev.understudy.state.runs.StoreFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -35,14 +36,12 @@ public final class Migration {
   private static final String KEEP = "KEEP";
 
   private final Path loop;
-  private final Path natives;
   private final Consumer<String> log;
   private Owner owner = Owner.UNKNOWN;
   private @Nullable FileChannel file;
   private String fileName = "";
 
-  private Migration(Path loop, Path natives, Consumer<String> log) {
-    this.natives = natives;
+  private Migration(Path loop, Consumer<String> log) {
     this.loop = loop;
     this.log = log;
   }
@@ -50,10 +49,9 @@ public final class Migration {
   /**
    * Does nothing unless the directory has such stores.
    *
-   * @param natives where RocksDB's library may be unpacked
    * @throws SetupException if it cannot, in which case nothing is lost
    */
-  public static void run(Path loop, Path natives, Consumer<String> log) {
+  public static void run(Path loop, Consumer<String> log) {
     if (StoreDirectories.in(loop).isEmpty() && !DurableFiles.exists(loop.resolve(DONE))) {
       return;
     }
@@ -61,7 +59,7 @@ public final class Migration {
       if (lock.tryLock() == null) {
         throw new SetupException("the data directory " + loop + " is in use by another process");
       }
-      new Migration(loop, natives, log).migrate();
+      new Migration(loop, log).migrate();
     } catch (IOException | DiskStore.Failure failure) {
       throw new SetupException(
           "cannot rewrite the disk store in %s, which needs as much room again: %s"
@@ -102,7 +100,7 @@ public final class Migration {
 
   private void rewrite() throws IOException {
     deleteRuns();
-    loadRocksDb(natives);
+    Natives.load("RocksDB", Migration::loadRocksDb);
     StoreFiles target = new StoreFiles(this::append, System.currentTimeMillis());
     List<Path> stores = StoreDirectories.in(loop);
     for (Path store : stores) {
@@ -190,12 +188,11 @@ public final class Migration {
     }
   }
 
-  /** Left to itself, RocksDB would leave a copy of its library in /tmp if the node is killed. */
   private static void loadRocksDb(Path directory) {
     try {
-      NativeLibraryLoader.getInstance().loadLibrary(Files.createDirectories(directory).toString());
-    } catch (IOException | RuntimeException | UnsatisfiedLinkError failure) {
-      throw Natives.cannotLoad("RocksDB", directory, failure);
+      NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 }

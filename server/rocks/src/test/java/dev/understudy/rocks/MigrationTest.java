@@ -96,7 +96,7 @@ class MigrationTest implements Host.Events {
   }
 
   private void migrate() {
-    Migration.run(loop, node.resolve("native"), notes::add);
+    Migration.run(loop, notes::add);
   }
 
   @Test
@@ -172,7 +172,7 @@ class MigrationTest implements Host.Events {
     private Child() {}
 
     public static void main(String[] arguments) {
-      Migration.run(Path.of(arguments[0], "loop-0"), Path.of(arguments[0], "native"), note -> {});
+      Migration.run(Path.of(arguments[0], "loop-0"), note -> {});
     }
   }
 

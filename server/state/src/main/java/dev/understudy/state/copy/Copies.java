@@ -7,7 +7,6 @@ import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
-import dev.understudy.state.compression.Zstandard;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -74,7 +73,6 @@ public final class Copies {
       long ballastBytes,
       Observer observer) {
     this(env, switchboard, snapshots, settings, observer, ballastBytes, "");
-    Zstandard.load();
     switchboard.accept(Hello.Purpose.COPY, CopyMessage.CODEC, () -> new Sender(this));
   }
 
