@@ -37,8 +37,26 @@ The first part plans, archives and commits. The others save ranges of partitions
 It is the AWS SDK with the JDK's HTTP client. The region, the credentials and the mode of defaults are all given, since each would otherwise ask a metadata address. Its newer checksums and chunked encoding are off, as many stores lack them, and each upload has a Content-MD5.
 It repeats a download only if it reads the body itself, so reads are ranges of 2 MB. The last 48 are kept, or each small partition of a pack would cost several requests.
 
+## Answers that cannot be trusted
+
+Release 0.7 took a cut listing for an empty one, and waited for ever in a blocked upload.
+
+| Option | Why not |
+|---|---|
+| The SDK's deadline for an attempt | It bounds the time of 16 MB, so it is too short for a slow link or too long for a stall. |
+| The SDK's Apache client, or one on `java.net.http` | The first adds a library, and the second loses the proxies that the environment names. Neither was built. |
+| **`WholeExchanges` around the present client** | Chosen. It reads each answer to its announced length, and ends an exchange in which no byte has moved for 30 s. Either failure is an `IOException`, which the SDK repeats. |
+
+A whole listing can still be wrong, so nothing rests on what it lacks. An archive's object is then asked for by name. A kept version, whose name only the listing would tell, stays in the kept list. Objects are deleted only after a commit.
+
+Reading every state back before exit 0 would double a backup's traffic, and have the first machine read the others' shares. So the writer looks each state up with the reader's `Packs.fileOf`, and reads it only if that gives another place than the one that it has checked.
+
+An archive has an object for each second. Joining them would change the format, so `ReadAhead` reads 64 at once instead. By arithmetic, a day at 20 ms then takes 27 s in place of 29 minutes.
+
+`BucketFaultsTest` gives each request each fate in turn, and harms each object. `DamagedBackupTest` does that to a directory. Both try a seeded few cases, or all with `EVERY_CASE=1`. `MINIO=PROGRAM` runs them against MinIO.
+
 ## What is left
 
-- It has run only against SeaweedFS 4.18 on loopback, so no figure says what latency costs. There, `checks/bench/readers` saved 100,000 partitions of 138 MB in 23 s and restored them in 49 s, once, on four busy cores that the store shared. An upload or a download is one request at a time for each partition in transit.
+- It has run only against SeaweedFS 4.18 and MinIO of January 2025 on loopback, so no figure says what latency costs. With the first, `checks/bench/readers` saved 100,000 partitions of 138 MB in 23 s and restored them in 49 s, once, on four busy cores that the store shared. An upload or a download of a saved state is one request at a time for each partition in transit.
 - A second backup reads back every file that it keeps. A listing would do, if one trusts the store.
 - A restore runs on one machine, and copies the archive to its disk.

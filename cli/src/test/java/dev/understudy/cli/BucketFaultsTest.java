@@ -1,5 +1,7 @@
 package dev.understudy.cli;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import org.junit.jupiter.params.provider.CsvSource;
 import static dev.understudy.cli.SavedInboxes.assertRestores;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -145,9 +147,8 @@ class BucketFaultsTest {
   @EnumSource(names = {"CUT_AFTER_HEAD", "EMPTIED", "UNLISTED"})
   void aBrokenListingCostsNoFileOfTheLastBackup(Fate fate) throws Exception {
     String prefix = "files-" + fate;
-    List<String> saved = new ArrayList<>();
+    List<String> saved = writeAndSave(prefix, false);
     // The relay's second page then has the partitions, and its first the list of what counts.
-    saved.addAll(writeAndSave(prefix, false));
     long others =
         store.keysUnder(prefix + "/files/").stream()
             .filter(key -> key.compareTo(prefix + "/files/l") < 0)
@@ -198,6 +199,43 @@ class BucketFaultsTest {
                 }));
     assertTrue(hasBroken.get());
     assertRestores(saved, direct(prefix), prefix);
+  }
+
+  /** Only a saved partition or an archive's missing end can be made up for from the cluster. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void eachObjectInTurn(boolean archives, boolean removes) throws Exception {
+    String first = "harmed/" + archives + "-" + removes;
+    List<String> saved = new ArrayList<>(writeAndSave(first, archives));
+    saved.addAll(writeAndSave(first, archives));
+    List<String> keys = store.keysUnder(first + "/");
+    for (String victim : Cases.some(keys, 2, removes ? 1 : 2)) {
+      String prefix = first + "-" + keys.indexOf(victim);
+      for (String key : keys) {
+        byte[] bytes = store.send("GET", "/chat/" + key, new byte[0]).body();
+        bytes[bytes.length / 2] ^= key.equals(victim) ? (byte) 1 : 0;
+        if (!removes || !key.equals(victim)) {
+          store.send("PUT", "/chat/" + prefix + key.substring(first.length()), bytes);
+        }
+      }
+      assertMendedOrRefused(prefix, archives, victim, saved);
+    }
+  }
+
+  private void assertMendedOrRefused(
+      String prefix, boolean archives, String victim, List<String> saved) throws IOException {
+    try {
+      assertRestores(saved, direct(prefix), victim);
+    } catch (IllegalArgumentException | CompletionException | Failure refused) {
+      assertTrue(String.valueOf(refused.getMessage()).contains(prefix), victim + ": " + refused);
+    }
+    try {
+      source.save(direct(prefix), archives);
+    } catch (IllegalArgumentException | Failure refused) {
+      assertFalse(victim.contains("/partition-"), victim + ": " + refused);
+      return;
+    }
+    assertRestores(saved, direct(prefix), victim);
   }
 
   @Test
