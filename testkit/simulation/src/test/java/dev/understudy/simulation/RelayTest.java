@@ -1,7 +1,9 @@
 package dev.understudy.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.CallMessage;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +21,23 @@ class RelayTest {
       story.nodes().forEach(node -> node.drive().slow(Duration.ofMillis(2500)));
       assertEquals(2L, story.client.sendAppend("slowly").result());
       assertEquals(before + 1, story.count(relayed));
+    }
+  }
+
+  /** Its machine refuses connections, which must lead on to the next manager as silence does. */
+  @Test
+  void aTunnelIsFoundThoughTheFirstManagerIsDown() {
+    try (Story story = new Story(1)) {
+      story.cluster.managers.get(0).hold(Machine::kill);
+      story.client.append("before the cut");
+      Machine near = story.node(story.backups().get(0));
+      story.world.cut(
+          List.of(story.client.machine, near),
+          story.nodes().stream().filter(node -> node != near).toList());
+
+      assertEquals(2L, story.client.append("through a manager"));
+      assertTrue(
+          story.world.coverage().counts().containsKey("requests are relayed through a manager"));
     }
   }
 }

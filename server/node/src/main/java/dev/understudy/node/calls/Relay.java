@@ -14,6 +14,7 @@ import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.protocol.wire.Upload;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,7 @@ import java.util.function.IntConsumer;
 
 /**
  * Passes requests on for clients that cannot reach a primary, as an ordinary client of it. If the
- * primary is silent to this node too, it tries a tunnel through each manager in turn.
+ * primary is out of this node's reach too, it tries a tunnel through each manager in turn.
  */
 final class Relay {
   private static final int MAX_OPEN_REQUESTS = 16_384;
@@ -34,6 +35,9 @@ final class Relay {
   private final NodeParts parts;
   private final IntConsumer onNotGreeted;
   private final Map<Integer, Hop> byPrimary = new TreeMap<>();
+
+  /** By primary, when its next round of the managers may begin. */
+  private final Map<Integer, Long> nextRoundAt = new HashMap<>();
 
   private record Passed(Caller caller, long tag, int partition) {}
 
@@ -63,7 +67,6 @@ final class Relay {
         long quietNanos = now - hop.activeAt;
         if (quietNanos > PATIENCE_NANOS) {
           hop.end();
-          hop.tryNextWay();
         } else if (quietNanos > PATIENCE_NANOS / 3) {
           hop.ping();
         }
@@ -99,10 +102,20 @@ final class Relay {
       clock.set(0, parts.env().nanos());
     }
 
-    /** A node that refuses connections is dead, so only silence leads here. */
-    void tryNextWay() {
+    /**
+     * A firewall refuses too, so an error leads on as silence does. Errors come at once and most
+     * are from dead nodes, so a round of the managers waits as long as silence would have.
+     */
+    private void tryNextWay() {
+      long now = parts.clock().awakeNanos();
+      if (way == DIRECT) {
+        if (now < nextRoundAt.getOrDefault(node, Long.MIN_VALUE)) {
+          return;
+        }
+        nextRoundAt.put(node, now + PATIENCE_NANOS);
+      }
       List<Address> managers = parts.managers().addresses();
-      if (!greeted && way + 1 < managers.size() && parts.switchboard().level() >= Levels.THIRD) {
+      if (way + 1 < managers.size()) {
         byPrimary.put(node, new Hop(node, managers.get(way + 1), way + 1));
       }
     }
@@ -203,6 +216,9 @@ final class Relay {
       }
       for (Passed passed : open.values()) {
         passed.caller().redirect(passed.tag(), passed.partition(), CallMessage.Status.UNCERTAIN);
+      }
+      if (!greeted && parts.switchboard().level() >= Levels.THIRD) {
+        tryNextWay();
       }
     }
   }
