@@ -20,7 +20,11 @@ final class KeeperRules implements Model<KeeperRules.State> {
     /** It deletes its log only once members on two machines have the state. */
     KEEPS_UNTIL_TWO_COPIES,
     /** A full log refuses writes, and never makes room. */
-    FULL_LOG_REFUSES
+    FULL_LOG_REFUSES,
+    /** A node that the primary's damaged log cannot bring up to date takes a copy before it drops its own. */
+    KEEPS_ITS_LOG_UNTIL_THE_COPY,
+    /** The end of a log that cannot be read stays on the disk, and counts again once it can be. */
+    SETS_AN_UNREAD_END_ASIDE
   }
 
   /** Holders 0 to 2 are nodes. Holder 3 is a log keeper on node 0's host, and 4 and 5 have their own. */
@@ -43,6 +47,11 @@ final class KeeperRules implements Model<KeeperRules.State> {
 
     int committed;
     int faults;
+
+    /** The writes through this one were acknowledged by all three nodes. */
+    int committedByThree;
+
+    int badSectors;
     String brokenPromise = "";
 
     State copy() {
@@ -54,6 +63,8 @@ final class KeeperRules implements Model<KeeperRules.State> {
       copy.primary = primary;
       copy.committed = committed;
       copy.faults = faults;
+      copy.committedByThree = committedByThree;
+      copy.badSectors = badSectors;
       return copy;
     }
 
@@ -72,9 +83,11 @@ final class KeeperRules implements Model<KeeperRules.State> {
 
   private final int writes;
   private final int faults;
+  private final int sectors;
   private final Set<Rule> rules;
 
-  KeeperRules(int writes, int faults, Set<Rule> rules) {
+  KeeperRules(int writes, int faults, int sectors, Set<Rule> rules) {
+    this.sectors = sectors;
     this.writes = writes;
     this.faults = faults;
     this.rules = rules;
@@ -95,11 +108,36 @@ final class KeeperRules implements Model<KeeperRules.State> {
       if (state.primary >= 0 && holder != state.primary) {
         follow(state, holder, steps);
         standIn(state, holder, steps);
+        missTheEnd(state, holder, steps);
       }
     }
     if (state.primary >= 0) {
       write(state, steps);
       commit(state, steps);
+      damageTheLog(state, steps);
+    }
+  }
+
+  /** The primary's state has that write, so its disk still holds it. But nobody can catch up past it. */
+  private void damageTheLog(State state, Steps<State> steps) {
+    for (int write = state.base[state.primary] + 1; write <= state.committed && state.badSectors < sectors; write++) {
+      State next = state.copy();
+      next.badSectors++;
+      next.base[state.primary] = write;
+      steps.take(next, "write T is damaged in the primary's log", write);
+    }
+  }
+
+  /** The managers allow it only beside two whole members. The error passes later. */
+  private void missTheEnd(State state, int node, Steps<State> steps) {
+    if (node < NODES && state.members == Sets.only(NODES) - 1 && state.end[node] > state.base[node] && state.badSectors < sectors) {
+      State next = state.copy();
+      next.badSectors++;
+      next.members = Sets.without(state.members, node);
+      if (!rules.contains(Rule.SETS_AN_UNREAD_END_ASIDE)) {
+        next.stateEnd[node] = Math.min(next.stateEnd[node], --next.end[node]);
+      }
+      steps.take(next, "N starts, and cannot read the end of its log", node);
     }
   }
 
@@ -156,6 +194,9 @@ final class KeeperRules implements Model<KeeperRules.State> {
     if (hasSecond && Sets.has(state.members, state.primary) && through > state.committed) {
       State next = state.copy();
       next.committed = through;
+      if (sectors > 0 && state.members == Sets.only(NODES) - 1 && state.committedByThree == state.committed) {
+        next.committedByThree = through;
+      }
       if (hostsWith(next, through) < 2) {
         next.brokenPromise = "a write is acknowledged on one disk";
       }
@@ -176,7 +217,16 @@ final class KeeperRules implements Model<KeeperRules.State> {
       steps.take(next, "only N stays beside the primary", holder);
       return;
     }
-    if (hasEntries || !isKeeper) {
+    boolean connects = state.end[holder] >= state.base[state.primary];
+    if (!connects && !isKeeper && hasEntries) {
+      State anew = next.copy();
+      anew.base[holder] = anew.end[holder] = state.committed;
+      if (rules.contains(Rule.KEEPS_ITS_LOG_UNTIL_THE_COPY)) {
+        anew.stateEnd[holder] = state.committed;
+      }
+      steps.take(anew, "N cannot catch up, starts a log after write T, and replaces the others", holder, state.committed);
+    }
+    if (connects && (hasEntries || !isKeeper)) {
       State caughtUp = next.copy();
       if (logThrough(caughtUp, holder, state.committed)) {
         steps.take(caughtUp, "N catches up, and replaces the other members", holder);
@@ -274,6 +324,8 @@ final class KeeperRules implements Model<KeeperRules.State> {
       isEachOnADisk &= hostsWith(state, write) > 0;
       if (hostsWith(state, write) < 2 - state.faults && state.brokenPromise.isEmpty()) {
         state.brokenPromise = "one fault can destroy a write";
+      } else if (write <= state.committedByThree && hostsWith(state, write) < NODES - state.faults) {
+        state.brokenPromise = "a sound disk has given up a write that it acknowledged";
       }
     }
     int best = 0;
@@ -294,6 +346,7 @@ final class KeeperRules implements Model<KeeperRules.State> {
   @Override
   public long fingerprint(State state) {
     long hash = Model.hash(state.brokenPromise.length(), state.members, state.primary + 1, state.committed, state.faults);
+    hash = Model.hash(hash, state.committedByThree, state.badSectors, 0, 0);
     for (int holder = 0; holder < HOLDERS; holder++) {
       hash = Model.hash(hash, state.stateEnd[holder], state.base[holder], state.end[holder], 0);
     }

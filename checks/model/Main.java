@@ -115,7 +115,7 @@ final class Main {
       case "absence" ->
           new AbsenceRules(
               writes, faults == Model.ANY ? 1 : faults, rules(AbsenceRules.Rule.class, settings));
-      case "keeper" -> new KeeperRules(writes, faults, rules(KeeperRules.Rule.class, settings));
+      case "keeper" -> new KeeperRules(writes, faults, take(settings, "sectors", 0), rules(KeeperRules.Rule.class, settings));
       default -> throw new IllegalArgumentException("No model is named " + name);
     };
   }

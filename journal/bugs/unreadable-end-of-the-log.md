@@ -16,6 +16,6 @@
 The node reads the place once more, and then scans its log as if it ended there. It keeps its disk's id, its store and all the earlier entries, and marks every log as damaged, so the rules for old images do the rest.
 Without leave, or with no readable manifest, it stops and changes nothing, as before. That is why errors on all files of the log still cost nothing.
 
-**What is left.** If the error would have passed, and both other copies are lost before the catch-up, the writes from the bad sector on are lost too. The step cannot be taken back. Exploration draws no bad sector at a log's end.
+**What is left.** If the error would have passed, and both other copies are lost before the catch-up, the writes from the bad sector on are lost too. The step could not be taken back, until [the file was set aside](passing-read-error-gives-up-the-last-copy.md). Exploration draws no bad sector at a log's end.
 
 **Tests.** `BadSectorTest.besideTwoSoundCopiesItGoesOnWithoutItsEndAndTakesNoCopy`, `itKeepsItsEndWhileOnlyOneOtherHasThoseWrites`, `FailedReadsTest` and `store/unreadable-end-of-the-log-stops-a-node`.

@@ -231,6 +231,27 @@ public record Config(
     return savesOneCopy() && !alone();
   }
 
+  /**
+   * While the other members are still copying, formers hold the only other copies of older writes
+   * (rule 7).
+   */
+  public boolean countsOnFormer(int node) {
+    Member former = former(node);
+    return completeMembers() < 2 && members.size() > 1 && former != null && !former.isLost();
+  }
+
+  /**
+   * Whether that former's log may be the only way from the formers' states to the members' logs.
+   * Formers are in the order in which they left, so a later one's state has all that this logged.
+   */
+  public boolean countsOnLogOf(int node) {
+    return countsOnFormer(node)
+        && formers.stream()
+            .dropWhile(each -> each.node() != node)
+            .skip(1)
+            .allMatch(each -> each.isLost() || filling.contains(each.node()));
+  }
+
   /** Whether a manager's machine is a member, for want of a second node. */
   public boolean hasLogKeeper() {
     // The members are in order of node, and log keepers come last.

@@ -2,7 +2,6 @@ package dev.understudy.log;
 
 import static dev.understudy.log.PartitionLog.NO_PLACE;
 
-import dev.understudy.env.Environment;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.Decoder;
@@ -33,11 +32,8 @@ final class EntryReader {
   /** Rounds start at the oldest data, which gathers readers; this often, at the oldest request. */
   private static final int FAIR_ROUND = 3;
 
-  /**
-   * The node stops after this many rounds in a row could not read the disk. A failed read shows
-   * nothing about what is stored, and its cause may be shared by every replica.
-   */
-  private static final int MAX_FAILURES = 25;
+  /** A partition's entries count as unread after so many tries in a row. */
+  private static final int MAX_FAILURES = 15;
 
   private final SharedLog log;
   private final Salvage salvage;
@@ -49,7 +45,6 @@ final class EntryReader {
 
   private boolean busy;
   private int rounds;
-  private int failures;
   private boolean reading;
   private @Nullable ExcerptReader excerptReader;
 
@@ -155,7 +150,7 @@ final class EntryReader {
       ArrayDeque<Job> unanswered = new ArrayDeque<>(jobs);
       excerptReader =
           new ExcerptReader(
-              log, jobs.stream().map(Job::excerpt).toList(), failed -> onRead(unanswered, failed));
+              log, jobs.stream().map(Job::excerpt).toList(), () -> onRead(unanswered));
       excerptReader.start();
     }
   }
@@ -192,21 +187,8 @@ final class EntryReader {
     due.forEach(Runnable::run);
   }
 
-  private void onRead(ArrayDeque<Job> jobs, @Nullable IOException failed) {
+  private void onRead(ArrayDeque<Job> jobs) {
     endReading();
-    if (failed != null && ++failures < MAX_FAILURES) {
-      if (failures == 1) {
-        log.env.log(Environment.Level.WARN, "cannot read the log: " + failed.getMessage());
-      }
-      jobs.forEach(job -> waiting.add(job.request));
-      log.env.schedule(SharedLog.RETRY_NANOS, this::startRound);
-      return;
-    }
-    if (failed != null) {
-      log.env.halt("cannot read the log: " + failed.getMessage() + ". Nothing was changed.");
-      return;
-    }
-    failures = 0;
     answerSome(jobs, 0);
   }
 
@@ -253,7 +235,14 @@ final class EntryReader {
       return;
     }
     int intact = entries.size();
-    if (intact < excerpt.sections()) {
+    IOException failure = excerpt.failure();
+    if (failure != null && excerpt.readSections() == 0) {
+      onUnread(job, failure);
+      return;
+    } else if (failure == null) {
+      partition.failedReads = 0;
+    }
+    if (intact < excerpt.readSections()) {
       if (salvage.awaitsCheckpointPast(partition, excerpt.lastIndex(intact))) {
         log.env.schedule(SharedLog.RETRY_NANOS, () -> enqueue(job.request));
         return;
@@ -270,6 +259,21 @@ final class EntryReader {
     }
   }
 
+  /** A failed read shows nothing about what is stored, so the log keeps its shape. */
+  private void onUnread(Job job, IOException failure) {
+    LoggedPartition partition = job.request.partition;
+    long last = job.excerpt.lastIndex(0);
+    if (last > partition.unreadIndex() && ++partition.failedReads < MAX_FAILURES) {
+      log.env.schedule(SharedLog.RETRY_NANOS, () -> enqueue(job.request));
+      return;
+    }
+    partition.failedReads = 0;
+    if (last > Math.max(partition.unreadIndex(), partition.baseIndex())) {
+      UnreadSection.mark(log, partition, last, failure);
+    }
+    job.request.then.accept(List.of());
+  }
+
   /**
    * The sections before the first that is damaged. The log hears of every damaged one. It is null
    * if one has yet to be searched for a wrong bit.
@@ -278,7 +282,7 @@ final class EntryReader {
     ExcerptReader read = Objects.requireNonNull(excerptReader);
     boolean mayBeMended = false;
     List<Entries> intact = new ArrayList<>(excerpt.sections());
-    for (int section = 0; section < excerpt.sections(); section++) {
+    for (int section = 0; section < excerpt.readSections(); section++) {
       Entries run = excerpt.entries(section);
       if (run == null) {
         Segment segment = read.segmentOf(excerpt, section);

@@ -4,6 +4,7 @@ import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,11 @@ final class Excerpt {
 
   /** The last section, if it is long. It is then not among the bytes. */
   private final @Nullable LongSection last;
+
+  /** The first section that the disk would not give, and why. */
+  private int unreadSection = Integer.MAX_VALUE;
+
+  private @Nullable IOException failure;
 
   /** Takes so many slots from that one on, less the entries before the index. */
   Excerpt(LoggedPartition owner, int slot, int sections, long fromIndex) {
@@ -76,6 +82,23 @@ final class Excerpt {
     } else if (count > 0) {
       System.arraycopy(read, from, bytes, offsets[section] + from - at, count);
     }
+  }
+
+  void onUnread(int section, IOException cause) {
+    if (section < unreadSection) {
+      unreadSection = section;
+      failure = cause;
+    }
+  }
+
+  /** How many come before the first that could not be read. */
+  int readSections() {
+    return Math.min(unreadSection, sections());
+  }
+
+  /** Null if all were read. */
+  @Nullable IOException failure() {
+    return failure;
   }
 
   /** Null if it is damaged. */

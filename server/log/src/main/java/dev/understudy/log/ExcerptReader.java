@@ -1,14 +1,11 @@
 package dev.understudy.log;
 
-import dev.understudy.env.Completion;
 import dev.understudy.env.Disk;
 import dev.understudy.env.DiskFile;
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** Fills excerpts in one pass over the disk, in the order in which their sections lie there. */
 final class ExcerptReader {
@@ -22,7 +19,7 @@ final class ExcerptReader {
   private static final int LONGEST_READ_BYTES = 500 << 10;
 
   private final SharedLog log;
-  private final Completion done;
+  private final Runnable done;
 
   // For each section, by its number among all of them.
   private final Excerpt[] owners;
@@ -36,9 +33,8 @@ final class ExcerptReader {
   private final TreeMap<Long, Segment> segments = new TreeMap<>();
   private long lowest = Long.MAX_VALUE;
   private int openReads;
-  private @Nullable IOException failure;
 
-  ExcerptReader(SharedLog log, List<Excerpt> excerpts, Completion done) {
+  ExcerptReader(SharedLog log, List<Excerpt> excerpts, Runnable done) {
     this.log = log;
     this.done = done;
     int count = excerpts.stream().mapToInt(Excerpt::sections).sum();
@@ -71,7 +67,7 @@ final class ExcerptReader {
       while (next < order.length && address(next) < segment.end()) {
         int end = endOfSpan(next, segment);
         for (long start = address(next); start < end(end - 1); start += LONGEST_READ_BYTES) {
-          read(file, segment, start, next, end);
+          read(file, segment, start, Math.min(start + LONGEST_READ_BYTES, end(end - 1)), next, end);
         }
         next = end;
       }
@@ -111,11 +107,11 @@ final class ExcerptReader {
     return to;
   }
 
-  private void read(DiskFile file, Segment segment, long start, int from, int to) {
+  private void read(DiskFile file, Segment segment, long start, long end, int from, int to) {
     openReads++;
     file.read(
         start - segment.start,
-        (int) Math.min(LONGEST_READ_BYTES, end(to - 1) - start),
+        (int) (end - start),
         bytes -> {
           segment.mend(bytes, start - segment.start);
           for (int at = from; at < to; at++) {
@@ -124,14 +120,29 @@ final class ExcerptReader {
           onRead();
         },
         failed -> {
-          failure = failed;
+          if (to - from == 1) {
+            owners[number(from)].onUnread(ranks[number(from)], failed);
+          } else {
+            readEach(segment, start, end, from, to);
+          }
           onRead();
         });
   }
 
+  /** A bad sector must fail only the sections that lie in it. */
+  private void readEach(Segment segment, long start, long end, int from, int to) {
+    DiskFile file = log.env.disk().open(segment.name(), Disk.Lane.READ);
+    for (int at = from; at < to; at++) {
+      if (address(at) < end && end(at) > start) {
+        read(file, segment, Math.max(start, address(at)), Math.min(end, end(at)), at, at + 1);
+      }
+    }
+    file.close();
+  }
+
   private void onRead() {
     if (--openReads == 0) {
-      done.onComplete(failure);
+      done.run();
     }
   }
 }

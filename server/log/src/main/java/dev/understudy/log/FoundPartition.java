@@ -32,6 +32,8 @@ final class FoundPartition {
   /** See {@link PartitionLog#unreadIndex}. */
   long unreadIndex;
 
+  long unreadFromIndex;
+
   /** For each section: its first index, term, address, and count with length. */
   private long[] seen = new long[WORDS];
 
@@ -114,8 +116,9 @@ final class FoundPartition {
   }
 
   /**
-   * As {@link #settle}, but keeps the whole shape. The entries through the last that is missing
-   * count as lying at the log's very start, so that no segment is dropped while they are needed.
+   * As {@link #settle}, but keeps the whole shape. The entries from the first to the last that is
+   * missing count as lying at the log's very start, so that no segment is dropped while they are
+   * needed.
    */
   SectionIndex settleAroundUnread(SparePages spares) {
     long checkpointed = Math.max(checkpointedIndex, shape.baseIndex());
@@ -131,7 +134,13 @@ final class FoundPartition {
     unreadIndex = low + from;
     shape.raiseBase(checkpointed);
     SectionIndex index = new SectionIndex(spares);
-    index.add(checkpointed + 1, unreadIndex, 0, 0);
+    int[] earlier = places(checkpointed, Math.min(unreadIndex - 1, checkpointed + entriesSeen));
+    int found = 0;
+    while (found < earlier.length && earlier[found] >= 0) {
+      found++;
+    }
+    unreadFromIndex = checkpointed + found + 1;
+    addSections(index, earlier, checkpointed, 0, found).add(unreadFromIndex, unreadIndex, 0, 0);
     return addSections(index, places, low, from, places.length);
   }
 

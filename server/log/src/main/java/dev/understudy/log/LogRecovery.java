@@ -6,13 +6,15 @@ import dev.understudy.env.Environment;
 import dev.understudy.protocol.NodeIds;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a directory at start-up, and refuses one that is not this node's. It writes nothing. */
+/** Reads a directory at start-up, and refuses one that is not this node's. It changes no file. */
 final class LogRecovery {
 
   private final Environment env;
@@ -33,6 +35,7 @@ final class LogRecovery {
    *
    * @param lostUnknown whether synced changes may be lost that cannot be traced to partitions
    * @param hasGivenUpEnd whether it is as an image of this disk from before its last writes
+   * @param otherFiles the names of those that are no segments
    * @param lastNumber no segment has had a higher number
    * @param hasIdentity whether the identity file is there and intact
    * @param isSealSound whether the seal, if there is one, is intact and true of this disk
@@ -43,6 +46,7 @@ final class LogRecovery {
       long epoch,
       boolean lostUnknown,
       boolean hasGivenUpEnd,
+      List<String> otherFiles,
       int lastNumber,
       boolean hasIdentity,
       boolean isSealSound) {}
@@ -196,6 +200,10 @@ final class LogRecovery {
             epoch,
             lostUnknown,
             !givenUp.isEmpty(),
+            Stream.concat(files.keySet().stream(), marks())
+                .filter(name -> Segment.numberOf(name) < 0)
+                .distinct()
+                .toList(),
             Math.max(promised, lastFile),
             identity != null,
             !seal.exists || (!lostUnknown && reachesSeal && seal.isWhole())));
@@ -227,23 +235,48 @@ final class LogRecovery {
           queueSegments();
           readNext(new Scan(known.salt()));
         };
-    Runnable giveUp =
+    Runnable setAside =
         () -> {
           env.reached("log: an end that cannot be read is given up");
           end.forEach(place -> givenUp.put(place.file(), place.offset()));
           env.log(
               Environment.Level.ALARM,
-              "the log's end cannot be read, in '%s' (%s). Other nodes have those writes, so it goes on without them"
+              "the log's end cannot be read, in '%s' (%s). Other nodes have those writes, so it goes on without them, and keeps the file until it has caught up"
                   .formatted(end.get(0).file(), end.get(0).cause().getMessage()));
-          scanAgain.run();
+          setAside(marks().iterator(), scanAgain);
         };
     unreadableEnd.askIfSpare(
         known.cluster(),
         isSpare -> {
           if (isSpare) {
-            end.get(0).readAgain(env, scanAgain, giveUp);
+            end.get(0).readAgain(env, scanAgain, setAside);
           } else {
             halt(needed.file(), needed.cause());
+          }
+        });
+  }
+
+  private Stream<String> marks() {
+    return givenUp.entrySet().stream().map(at -> SetAsideEnd.markOf(at.getKey(), at.getValue()));
+  }
+
+  /** The marks must be durable before any batch that lacks those ends. */
+  private void setAside(Iterator<String> marks, Runnable next) {
+    if (!marks.hasNext()) {
+      next.run();
+      return;
+    }
+    String mark = marks.next();
+    SmallFiles.replace(
+        env.disk(),
+        Disk.Lane.BULK,
+        mark,
+        new byte[0],
+        failure -> {
+          if (failure == null) {
+            setAside(marks, next);
+          } else {
+            env.halt("cannot write '" + mark + "' in the data directory: " + failure.getMessage());
           }
         });
   }

@@ -5,6 +5,7 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.LogSummary;
 import dev.understudy.protocol.wire.Encoder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -70,7 +71,11 @@ final class LoggedPartition implements PartitionLog {
   /** Whether it has been removed for good, and nobody has asked for it since. */
   boolean isUnwanted;
 
+  /** The first and the last entry that could not be read. Some between them may be readable. */
+  long unreadFromIndex;
+
   long unreadIndex;
+  int failedReads;
 
   @Nullable EntryId endBeforeDamage;
   boolean carrying;
@@ -255,7 +260,7 @@ final class LoggedPartition implements PartitionLog {
       int maxBytes,
       @Nullable SharedLogRange sharedLogRange,
       Consumer<List<Entries>> then) {
-    if (fromIndex <= unreadIndex) {
+    if (fromIndex <= unreadIndex()) {
       // Whoever asks will ask again at once.
       log.env.schedule(SharedLog.RETRY_NANOS, () -> then.accept(List.of()));
     } else {
@@ -265,7 +270,53 @@ final class LoggedPartition implements PartitionLog {
 
   @Override
   public long unreadIndex() {
-    return unreadIndex > baseIndex() ? unreadIndex : 0;
+    return unreadIndex >= firstUnreadIndex() ? unreadIndex : 0;
+  }
+
+  @Override
+  public long firstUnreadIndex() {
+    return Math.max(unreadFromIndex, baseIndex() + 1);
+  }
+
+  @Override
+  public boolean replaceUnread(List<Entry> offered, Runnable done) {
+    List<Entry> taken = new ArrayList<>();
+    for (Entry entry : offered) {
+      long next = firstUnreadIndex() + taken.size();
+      if (entry.index() == next && next <= unreadIndex() && holds(entry)) {
+        taken.add(entry);
+      }
+    }
+    if (taken.isEmpty()) {
+      return false;
+    }
+    long last = taken.get(taken.size() - 1).index();
+    int cutsBefore = cuts;
+    log.writer.carry(
+        this,
+        taken,
+        () -> {
+          onReadable(last, cutsBefore);
+          done.run();
+        });
+    return true;
+  }
+
+  /** The unread entries through an index can be read, unless the log was cut since. */
+  void onReadable(long index, int cutsBefore) {
+    if (cuts == cutsBefore && unreadIndex() != 0) {
+      unreadFromIndex = Math.max(unreadFromIndex, index + 1);
+      if (unreadIndex() == 0) {
+        log.reportUnreadChanged(this);
+      }
+    }
+  }
+
+  void dropUnreadIfCheckpointed() {
+    if (unreadIndex() != 0 && unreadIndex <= checkpointedIndex) {
+      raiseBase(unreadIndex);
+      reshape();
+    }
   }
 
   @Override
@@ -295,10 +346,7 @@ final class LoggedPartition implements PartitionLog {
       log.trimmer.reviewSoon();
     }
     checkpointedIndex = index;
-    if (unreadIndex() != 0 && unreadIndex <= index) {
-      raiseBase(unreadIndex);
-      reshape();
-    }
+    dropUnreadIfCheckpointed();
   }
 
   @Override
@@ -393,6 +441,7 @@ final class LoggedPartition implements PartitionLog {
     writtenIndex = storedIndex;
     committedIndex = other.committedIndex;
     checkpointedIndex = other.checkpointedIndex;
+    unreadFromIndex = other.unreadFromIndex;
     unreadIndex = other.unreadIndex;
   }
 

@@ -156,5 +156,11 @@ public interface NodeLog {
 
     /** A read found stored entries damaged. The log has been cut back and flagged. */
     void onDamaged(int partition);
+
+    /** It has come to have {@link PartitionLog#unreadIndex unread} entries, or has none now. */
+    default void onUnreadChanged(int partition) {}
+
+    /** A damaged log has grown by entries that could not be read before. It stays flagged. */
+    default void onEndRestored(int partition) {}
   }
 }

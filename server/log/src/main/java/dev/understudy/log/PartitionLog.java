@@ -87,10 +87,20 @@ public interface PartitionLog {
   long endPlace();
 
   /**
-   * The entries through this index could not be read in this boot, or it is 0. They are not lost,
-   * and the next boot looks for them again. A checkpoint at or past it makes it the base.
+   * The entries through this index could not be read, or it is 0. They are not lost, and are looked
+   * for again. A checkpoint at or past it makes it the base.
    */
   long unreadIndex();
+
+  /** The first of those that is missing, while there are any. */
+  long firstUnreadIndex();
+
+  /**
+   * Stores another log's copy of the first unread entries, matched by index and term.
+   *
+   * @return false if it had none of them, and so will not call back
+   */
+  boolean replaceUnread(List<Entry> offered, Runnable done);
 
   /** Says that the entries through this index are committed. It is stored within a second. */
   void committed(long index);

@@ -63,6 +63,9 @@ final class Scan {
   /** If there are any, entries may be missing only because they could not be read. */
   final List<SegmentLoad.Unread> failedReads = new ArrayList<>();
 
+  /** If set, it is given each section's partition and entries. */
+  @Nullable BiConsumer<Integer, List<Entry>> onEntries;
+
   /** The records of the last intact batch, whose sync may never have succeeded. */
   private Decoder lastRecords = new Decoder(new byte[0]);
 
@@ -176,6 +179,9 @@ final class Scan {
         Section section = Section.parse(in);
         partition(section.partition())
             .onSection(section, segment.start + bytesAt + section.offset(), !lostTrack);
+        if (onEntries != null) {
+          onEntries.accept(section.partition(), List.of(section.run(in.array()).decode()));
+        }
       }
       case Batch.SHAPE -> partition(in.getVarInt()).onShape(in);
       case Batch.MANIFEST -> {

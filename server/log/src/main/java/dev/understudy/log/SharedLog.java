@@ -46,6 +46,7 @@ public final class SharedLog implements NodeLog {
   final PartitionWalk walk = new PartitionWalk();
   final RunTable cachedRuns = new RunTable();
   final SparePages sparePages;
+  final List<SetAsideEnd> setAside = new ArrayList<>();
   Listener listener = new Deaf();
   Damage.Known knownDamage;
 
@@ -407,6 +408,12 @@ public final class SharedLog implements NodeLog {
     }
   }
 
+  void reportUnreadChanged(LoggedPartition partition) {
+    if (!partition.isShelved()) {
+      listener.onUnreadChanged(partition.number);
+    }
+  }
+
   /** The first batch of a segment is durable. */
   void onRolled(Segment segment) {
     if (segment.usedBytes > 0) {
@@ -425,6 +432,13 @@ public final class SharedLog implements NodeLog {
     if (!knownDamage.places().contains(place)) {
       knownDamage = knownDamage.with(place);
       writer.saveManifest(() -> {});
+    }
+  }
+
+  /** Lets the file of a dropped segment go, once nothing can want its bytes. */
+  void retire(Segment dropped) {
+    if (setAside.stream().noneMatch(end -> end.putsOff(dropped, () -> retire(dropped)))) {
+      reader.afterOpenReads(() -> segments.retire(dropped));
     }
   }
 
@@ -465,11 +479,16 @@ public final class SharedLog implements NodeLog {
       env.log(Environment.Level.ALARM, OLD_IMAGE_ALARM);
     }
 
+    outcome.otherFiles().stream()
+        .map(name -> SetAsideEnd.markedBy(name, this, scan.segments))
+        .filter(Objects::nonNull)
+        .forEach(setAside::add);
     Runnable open =
         () -> {
           observer.onOpened(self);
           all().forEach(this::reportLogged);
           ready.accept(this);
+          setAside.forEach(SetAsideEnd::tryAgain);
         };
     // A seal that stayed unsound would cost the disk its id at the next boot.
     whenOpen = outcome.isSealSound() ? open : () -> sealer.afterSeal(open);
@@ -486,6 +505,7 @@ public final class SharedLog implements NodeLog {
       LoggedPartition partition =
           new LoggedPartition(
               this, number, found.shape, sections, damaged, found.committedIndex(), found.note);
+      partition.unreadFromIndex = found.unreadFromIndex;
       partition.unreadIndex = found.unreadIndex;
       partition.endBeforeDamage = lostUnknown || hasGivenUpEnd ? null : found.endBeforeDamage;
       add(partition);

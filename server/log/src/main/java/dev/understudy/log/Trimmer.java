@@ -374,8 +374,7 @@ final class Trimmer {
     private void detachThrough(long end) {
       while (log.segments.count() > 1 && log.segments.oldest().start < end) {
         Segment dropped = log.segments.detachOldest();
-        log.writer.saveManifest(
-            () -> log.reader.afterOpenReads(() -> log.segments.retire(dropped)));
+        log.writer.saveManifest(() -> log.retire(dropped));
       }
     }
 

@@ -20,7 +20,16 @@ final class UnreadablePlace {
   }
 
   private boolean isNeeded() {
-    return log.all().stream().anyMatch(partition -> partition.unreadIndex() != 0);
+    return log.all().stream()
+        .filter(LoggedPartition::hasEntries)
+        .anyMatch(UnreadablePlace::lacksPlaces);
+  }
+
+  /** Entries that the start has found, and a later read has missed, need no new start. */
+  private static boolean lacksPlaces(LoggedPartition partition) {
+    SectionIndex index = partition.sections();
+    return partition.unreadIndex() != 0
+        && index.length(index.slotOf(partition.firstUnreadIndex())) == 0;
   }
 
   private void read() {

@@ -624,5 +624,17 @@ public final class Node {
         replicas.onDamaged(partition);
       }
     }
+
+    @Override
+    public void onUnreadChanged(int partition) {
+      onReady(partition);
+    }
+
+    @Override
+    public void onEndRestored(int partition) {
+      if (replicas != null) {
+        replicas.onEndRestored(partition);
+      }
+    }
   }
 }

@@ -168,15 +168,7 @@ class BadSectorTest {
 
   private static void startWithAnUnreadEnd(Story story, List<Integer> nodes) {
     for (int node : nodes) {
-      story.cluster.nodes.get(node).mayHalt = true;
-      story.harms.onHarm(story.node(node), Monitor.Harm.DAMAGED);
-      Drive drive = story.node(node).drive();
-      for (String name : drive.list().subMap("log-", "log.").keySet()) {
-        int at = new String(drive.read(name), StandardCharsets.ISO_8859_1).indexOf("the last");
-        if (at >= 0) {
-          drive.failSector(name, at);
-        }
-      }
+      failSectorWith(story, node, "the last");
       story.start(node);
     }
   }
@@ -250,6 +242,88 @@ class BadSectorTest {
       assertEquals(List.of("the last"), story.client.bodies());
       story.awaitWhole(3);
       assertEquals(0, story.count(logged(Level.ALARM, SharedLog.NEW_DISK_ALARM)));
+    }
+  }
+
+  @Test
+  void recoverFindsAnEndThatWasSetAsideOnceTheErrorHasPassed() {
+    try (Story story = new Story(1)) {
+      IntStream.range(0, 20).forEach(i -> story.client.append(i + "x".repeat(1000)));
+      story.client.append("the last");
+      List<String> saved = story.client.bodies();
+      story.stop(0, Machine::kill);
+      story.run(ofSeconds(3));
+      Runnable mend =
+          story.world.cut(List.of(story.node(0)), List.of(story.node(1), story.node(2)));
+      startWithAnUnreadEnd(story, List.of(0));
+      story.awaitEvent(logged(Level.ALARM, GIVES_UP));
+      story.run(ofSeconds(2));
+      story.node(0).drive().heal();
+
+      story.leaveTheModel();
+      List.of(1, 2).forEach(story::wipe);
+      mend.run();
+      List.of(1, 2).forEach(story::start);
+      new StoryOperator(story).recover();
+      assertEquals(saved, story.client.bodies());
+    }
+  }
+
+  private static void failSectorWith(Story story, int node, String text) {
+    story.cluster.nodes.get(node).mayHalt = true;
+    story.harms.onHarm(story.node(node), Monitor.Harm.DAMAGED);
+    Drive drive = story.node(node).drive();
+    for (String name : drive.list().subMap("log-", "log.").keySet()) {
+      int at = new String(drive.read(name), StandardCharsets.ISO_8859_1).indexOf(text);
+      if (at >= 0) {
+        drive.failSector(name, at);
+      }
+    }
+  }
+
+  /** Gives what was saved. The write in the bad sector is then in an older file. */
+  private static List<String> writeAroundABadSector(Story story) {
+    IntStream.range(0, 10).forEach(i -> story.client.append(i + "x".repeat(1000)));
+    story.client.append("in the sector");
+    IntStream.range(0, 40).forEach(i -> story.client.append(i + "y".repeat(4000)));
+    failSectorWith(story, story.primary(), "in the sector");
+    return story.client.bodies();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aPrimaryThatMeetsOneWhileItFeedsAPeerRunsOn(int absent) {
+    try (Story story = new Story(1)) {
+      int primary = story.primary();
+      List<Integer> away = story.backups().subList(0, absent);
+      away.forEach(node -> story.stop(node, Machine::kill));
+      List<String> saved = writeAroundABadSector(story);
+
+      away.forEach(story::start);
+      story.awaitEvent(logged(Level.ALARM, "cannot be read"));
+      story.awaitWhole(3);
+      assertEquals(1, story.cluster.nodes.get(primary).life());
+      assertEquals(0, story.count(Seen.copyReceived()));
+      story.wipe(primary);
+      assertEquals(saved, story.client.bodies());
+    }
+  }
+
+  @Test
+  void aLastNodeThatStartsWithOneFetchesItsEntriesFromTheLogKeeper() {
+    try (Story story = new Story(1)) {
+      int last = story.primary();
+      story.backups().forEach(node -> story.stop(node, Machine::kill));
+      List<String> saved = writeAroundABadSector(story);
+      story.stop(last, Machine::kill);
+      story.start(last);
+      assertEquals(saved, story.client.bodies());
+      assertTrue(
+          story
+              .world
+              .coverage()
+              .counts()
+              .containsKey("unread entries are fetched from a follower"));
     }
   }
 }

@@ -52,6 +52,55 @@ class StandInsInTurnTest {
     }
   }
 
+  /** The primary has lost an entry that the stand-in lacks, so only a copy can help that. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void alsoIfTheLastNodesLogIsDamaged(boolean waitsForItsCopy) {
+    try (Story story = withShortLog()) {
+      int former = story.backups().get(0);
+      int standIn = haveAStandInLeave(story);
+      story.client.append("soon to be damaged");
+      LogKeeperTest.turnTheLogOver(story);
+      story.damage(story.primary(), "soon to be damaged");
+      story.start(standIn);
+      story.run(Duration.ofSeconds(12));
+      story.client.append("during its copy");
+      for (int i = 0; waitsForItsCopy && i < 60 && !story.config().isComplete(standIn); i++) {
+        story.run(Duration.ofSeconds(10));
+      }
+      assertEquals(waitsForItsCopy, story.config().isComplete(standIn));
+      assertAllSurviveThePrimary(story, former);
+    }
+  }
+
+  /**
+   * The one that returns cannot take the place of the stand-in that has failed, so a keeper does.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesGoOnBesideOneThatKeepsItsLog(boolean hasTheState) {
+    try (Story story = withShortLog("fleet.nodes", 4)) {
+      int former = story.backups().get(0);
+      int first = haveAStandInLeave(story);
+      story.client.append("soon to be damaged");
+      LogKeeperTest.turnTheLogOver(story);
+      int second = story.standIn();
+      story.damage(story.primary(), "soon to be damaged");
+      story.start(hasTheState ? former : first);
+      story.run(Duration.ofSeconds(5));
+      story.stop(second, Machine::kill);
+      story.client.append("after the second");
+      List<String> all = story.client.bodies();
+
+      story.wipe(story.primary());
+      List.of(second, hasTheState ? first : former).forEach(story::start);
+      if (hasTheState) {
+        new StoryOperator(story).recover();
+      }
+      assertEquals(all, story.client.bodies());
+    }
+  }
+
   @Test
   void alsoIfTheLastNodeIsShortOfRoom() {
     try (Story story = withShortLog()) {
@@ -139,17 +188,12 @@ class StandInsInTurnTest {
     }
   }
 
-  private static Story withShortLog() {
-    return Story.withSmallLog(
-        1,
-        "memory",
-        "2KB",
-        "settings.log_bytes",
-        "8KB",
-        "fleet.replicas",
-        2,
-        "fleet.ballast",
-        "20GB");
+  private static Story withShortLog(Object... more) {
+    List<Object> all =
+        new ArrayList<>(
+            List.of("settings.log_bytes", "8KB", "fleet.replicas", 2, "fleet.ballast", "20GB"));
+    all.addAll(List.of(more));
+    return Story.withSmallLog(1, "memory", "2KB", all.toArray());
   }
 
   private static void assertAllSurviveThePrimary(Story story, int returning) {

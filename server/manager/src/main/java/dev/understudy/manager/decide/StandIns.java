@@ -10,6 +10,7 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.protocol.wire.Levels;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -114,7 +115,7 @@ final class StandIns {
           || (report != null && report.diverged().contains(draft.partition))) {
         continue;
       }
-      if (isCut(view, draft)) {
+      if (isCut(view, draft) || keepsItsLogApart(view, draft)) {
         continue;
       } else if (view.health().isAlive() && !leavesFirst(view, draft)) {
         return false;
@@ -122,6 +123,13 @@ final class StandIns {
       absentAtNanos = Math.max(absentAtNanos, absentAtNanos(view, draft));
     }
     return absentAtNanos == 0 || facts.hasPassed(absentAtNanos, draft);
+  }
+
+  /** Such a former cannot catch up, and begins no new log before it has a copy (rule 7). */
+  private boolean keepsItsLogApart(NodeView view, Draft draft) {
+    return facts.state.level() >= Levels.THIRD
+        && draft.base.countsOnLogOf(view.node())
+        && hasFailed(view.node(), draft);
   }
 
   /** On slow disks the verdict itself comes late, so a silence counts from its start. */

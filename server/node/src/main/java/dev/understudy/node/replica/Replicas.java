@@ -352,6 +352,11 @@ public final class Replicas {
     with(partition, Replica::onDamaged);
   }
 
+  /** Its primary has been told of a shorter log, and must ask again. */
+  public void onEndRestored(int partition) {
+    with(partition, Replica::stopFollowing);
+  }
+
   private void with(int partition, Consumer<Replica> action) {
     Replica replica = host.assignments.replica(partition);
     if (replica != null) {

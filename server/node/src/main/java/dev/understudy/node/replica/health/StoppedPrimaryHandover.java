@@ -45,7 +45,7 @@ public final class StoppedPrimaryHandover {
     if (whole != null) {
       replica.node.parts.env().reached("a stopped primary hands over");
       primary.release(whole.member);
-    } else if (Stop.isWhole(stop)) {
+    } else if (Stop.isWhole(stop) && !primary.awaitsUnreadEntries()) {
       reached = stop;
     }
     return true;

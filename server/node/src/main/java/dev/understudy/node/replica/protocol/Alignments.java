@@ -55,7 +55,7 @@ final class Alignments {
     } else if (follower.role == Follower.Role.MEMBER) {
       return new Choice.Lost();
     } else if (mayHoldSecondCopy(follower)
-        && config.dismissed().isEmpty()
+        && (config.dismissed().isEmpty() || config.countsOnLogOf(follower.member.node()))
         && !config.hasLogKeeper()) {
       replica.node.parts.env().reached("a former keeps its state until a second member has one");
       return new Choice.Waits();
@@ -105,17 +105,9 @@ final class Alignments {
             && replica.node.parts.env().rarely("a stand-in skips a short backlog"));
   }
 
-  /**
-   * While the other members are still copying, formers hold the only other copies of older writes
-   * (rule 7).
-   */
+  /** See {@link Config#countsOnFormer}. */
   static boolean mayHoldSecondCopy(Follower follower) {
-    Config config = follower.primary.replica.config();
-    Member former = config.former(follower.member.node());
-    return config.completeMembers() < 2
-        && config.members().size() > 1
-        && former != null
-        && !former.isLost();
+    return follower.primary.replica.config().countsOnFormer(follower.member.node());
   }
 
   private static boolean hasBeenMember(Follower follower) {

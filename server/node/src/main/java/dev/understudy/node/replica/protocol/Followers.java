@@ -192,6 +192,11 @@ public final class Followers implements Iterable<Follower> {
     }
   }
 
+  /** Those that have acknowledged that entry, though their logs may begin after it. */
+  List<Follower> holding(long index) {
+    return Arrays.stream(all).filter(each -> each.ackedIndex() >= index).toList();
+  }
+
   /** The index after which entries should stay in memory for a follower that is catching up. */
   long neededAfter() {
     long lowest = Long.MAX_VALUE;

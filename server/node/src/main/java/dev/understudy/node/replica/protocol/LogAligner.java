@@ -21,6 +21,9 @@ public final class LogAligner {
   private final ReplicatedState state;
   private Copy copy = Copy.NONE;
 
+  /** Whether the log is no longer fed, and stays until a copy has made it needless. */
+  private boolean keepsLogForCopy;
+
   /** How far a full copy of the state has come. */
   private enum Copy {
     NONE,
@@ -65,7 +68,7 @@ public final class LogAligner {
    * Goes on from a committed position that the log does not reach. The writes that were saved here
    * stay until a copy has brought them anew (P1), unless an operator has given up their history.
    *
-   * @return false if nothing was done, because the log must be synced first
+   * @return false if the log stays as it is, because it must be synced or have a state first
    */
   boolean resetTo(long index, long term) {
     boolean outranLog = state.appliedIndex() > log.lastIndex();
@@ -73,6 +76,11 @@ public final class LogAligner {
       discardState();
       finishErasing();
       log.reset(index, term);
+    } else if (!state.exists() && holdsSecondCopy()) {
+      node.parts.env().reached("a stand-in keeps its log until it has the state");
+      keepsLogForCopy = true;
+      ensureState();
+      return false;
     } else if (!state.exists() || (outranLog && state.appliedIndex() >= index)) {
       log.reset(index, term);
     } else if (log.durableIndex() == log.lastIndex()) {
@@ -83,8 +91,12 @@ public final class LogAligner {
     }
     setCopy(Copy.NONE);
     replica.restartAt(index);
-
     return true;
+  }
+
+  /** Whether its entries may be on no other disk but the primary's (rule 7). */
+  private boolean holdsSecondCopy() {
+    return log.lastIndex() > log.baseIndex() && replica.config().countsOnLogOf(node.self.node());
   }
 
   /**
@@ -96,6 +108,7 @@ public final class LogAligner {
       discardState();
     }
     finishErasing();
+    keepsLogForCopy = false;
     replica.truncateAfter(index);
   }
 
@@ -221,7 +234,14 @@ public final class LogAligner {
 
   void onStateReady() {
     if (state.exists() && copy == Copy.ON_ITS_WAY) {
+      boolean replacesLog = keepsLogForCopy && state.appliedIndex() > log.lastIndex();
       setCopy(Copy.UNMATCHED);
+      if (replacesLog) {
+        // The primary will match the new base, which is the copy's last entry.
+        replica.stopFollowing();
+        state.recover();
+        replica.restartAt(state.appliedIndex());
+      }
       matchCopy();
     }
   }
@@ -232,6 +252,7 @@ public final class LogAligner {
 
   private void setCopy(Copy stage) {
     copy = stage;
+    keepsLogForCopy &= stage == Copy.ON_ITS_WAY;
     replica.isCopying = stage != Copy.NONE;
   }
 }

@@ -59,6 +59,7 @@ public final class Primary implements ReplicaRole {
   private final NodeParts parts;
   private final long previousTerm;
   private @Nullable Takeover takeover;
+  private @Nullable UnreadFetch unreadFetch;
   private Phase phase = Phase.FENCING;
 
   /** The subjects of the proposal that ends the term. */
@@ -198,6 +199,11 @@ public final class Primary implements ReplicaRole {
     return proposed != null && !proposed.equals(life);
   }
 
+  /** Whether its log has unread entries that a follower may yet give. */
+  public boolean awaitsUnreadEntries() {
+    return replica.log.unreadIndex() != 0 && (unreadFetch == null || !unreadFetch.isInVain());
+  }
+
   public boolean canTakeWrites() {
     return !replica.node.saturated
         && !followers.anySaturated()
@@ -313,6 +319,8 @@ public final class Primary implements ReplicaRole {
     } else if (message instanceof PeerMessage.Fetched fetched) {
       if (takeover != null && phase == Phase.FENCING) {
         takeover.onFetched(follower, fetched.entries());
+      } else if (unreadFetch != null) {
+        unreadFetch.onFetched(follower, fetched.entries());
       }
     } else {
       onDetached(follower);
@@ -325,6 +333,9 @@ public final class Primary implements ReplicaRole {
     follower.detach();
     if (takeover != null) {
       takeover.onDetached(follower);
+    }
+    if (unreadFetch != null) {
+      unreadFetch.onDetached(follower);
     }
     proposer.onDetached(follower);
     watch();
@@ -511,6 +522,12 @@ public final class Primary implements ReplicaRole {
       if (copyWait.isNearlyOver()) {
         followers.hurryAStandIn();
       }
+      if (replica.log.unreadIndex() != 0) {
+        unreadFetch = unreadFetch == null ? new UnreadFetch(this) : unreadFetch;
+        unreadFetch.onTick(nowNanos);
+      } else {
+        unreadFetch = null;
+      }
     }
     partitions.onTick(nowNanos);
     commitWait.endIfOver();
@@ -526,7 +543,8 @@ public final class Primary implements ReplicaRole {
         || !isSettled()
         || partitions.hasWaitingReads()
         || partitions.awaitsTheTime()
-        || replica.commitIndex() < replica.log.lastIndex();
+        || replica.commitIndex() < replica.log.lastIndex()
+        || replica.log.unreadIndex() != 0;
   }
 
   @Override

@@ -352,7 +352,7 @@ public final class Replica extends Warmable {
     backup.onDurable();
   }
 
-  void stopFollowing() {
+  public void stopFollowing() {
     if (role instanceof Backup) {
       become(ReplicaRole.Idle.IDLE);
     }
@@ -509,7 +509,7 @@ public final class Replica extends Warmable {
     node.stoppedReplicas.review(this);
     if (role instanceof Primary primary) {
       primary.serveReads();
-      if (primary.stoppedPrimaryHandover.advance()) {
+      if (primary.stoppedPrimaryHandover.advance() || log.unreadIndex() != 0) {
         primary.watch();
       }
     } else if (role instanceof Backup backup) {
