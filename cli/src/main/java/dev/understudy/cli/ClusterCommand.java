@@ -156,7 +156,7 @@ final class ClusterCommand {
         throw new Failure(
             "without " + manager.name() + " no majority of the managers would be left");
       }
-      operations.complete(new OperatorMessage.RemoveManager(id));
+      operations.complete(new OperatorMessage.RemoveManager(id, true));
       LocalProcess.stop("KILL", List.of(manager));
       boolean needsKeptLogs = operations.status().alone() > 0;
       if (Files.exists(manager.directory())) {

@@ -101,9 +101,16 @@ final class OperatorCommands {
 
   @Command(name = "remove-manager", description = "Takes a manager's seat away.")
   static final class RemoveManager extends ManagerOrder {
+    @Option(
+        names = "--despite-kept-logs",
+        description =
+            "Go on although it keeps the second copy of writes: you move its kept-logs to its"
+                + " successor, or its disk is gone.")
+    private boolean despiteKeptLogs;
+
     @Override
     Request request() {
-      return new OperatorMessage.RemoveManager(id());
+      return new OperatorMessage.RemoveManager(id(), despiteKeptLogs);
     }
   }
 

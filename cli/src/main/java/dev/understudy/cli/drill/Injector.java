@@ -241,7 +241,7 @@ final class Injector implements AutoCloseable {
 
   private void replace(DrillProcess manager, int id) {
     synchronized (oneReplacementAtATime) {
-      order(new OperatorMessage.RemoveManager(id), true);
+      order(new OperatorMessage.RemoveManager(id, true), true);
       manager.stop("KILL");
       manager.wipe();
       manager.release();

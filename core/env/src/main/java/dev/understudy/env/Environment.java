@@ -106,6 +106,11 @@ public interface Environment {
     return BUILD_LEVEL;
   }
 
+  /** Those of the machine that runs this loop. They do not change. */
+  default MachineSigns machineSigns() {
+    return MachineSigns.UNKNOWN;
+  }
+
   /** For how long the loop, and then each worker that has started, has had work so far. */
   long[] busyNanos();
 

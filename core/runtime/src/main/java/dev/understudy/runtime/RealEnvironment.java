@@ -5,6 +5,7 @@ import dev.understudy.env.BootMemory;
 import dev.understudy.env.Disk;
 import dev.understudy.env.Environment;
 import dev.understudy.env.LeftThread;
+import dev.understudy.env.MachineSigns;
 import dev.understudy.env.Network;
 import dev.understudy.env.Pacing;
 import dev.understudy.env.Timer;
@@ -54,6 +55,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   private final ExecutorService bulkWorker;
   private final ReadThreads readThreads;
   private final ExecutorService watcher;
+  private volatile MachineSigns machineSigns = MachineSigns.UNKNOWN;
 
   private RealEnvironment(
       RuntimeOptions options, @Nullable DataDirectory directory, UnaryOperator<Storage> wrapper) {
@@ -105,6 +107,9 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
     }
     DataDirectory locked = DataDirectory.lock(directory);
     RealEnvironment env = new RealEnvironment(options, locked, wrapper);
+    if (listen != null) {
+      env.machineSigns = ThisMachine.signs(options.security().bindable(listen).getAddress());
+    }
     env.startThreads();
     env.watcher.execute(() -> env.loop.guard(() -> watch(locked)));
     return env;
@@ -285,6 +290,16 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   @Override
   public Disk disk() {
     return Objects.requireNonNull(disk, "this loop has no directory");
+  }
+
+  @Override
+  public MachineSigns machineSigns() {
+    return machineSigns;
+  }
+
+  /** Gives a loop that does not listen the signs of another in its process. */
+  public void shareMachineWith(RealEnvironment other) {
+    machineSigns = other.machineSigns;
   }
 
   @Override

@@ -86,6 +86,7 @@ final class Leadership implements NodeLinks.Listener {
     planner = new Planner(state, agenda, judges, raft::propose, options.policy(), pusher);
     planner.expectCommitsToTake(raft.syncNanos());
     planner.logKeepers().spare(options.id());
+    planner.logKeepers().onlyOf(id -> raft.seats().stream().anyMatch(seat -> seat.id() == id));
     departures = new Departures(state, agenda, fleet);
     Builds builds = new Builds(state, fleet, raft, options.id(), env.buildLevel());
     planner.layOutAt(builds::levelOfNewCluster);
@@ -350,6 +351,9 @@ final class Leadership implements NodeLinks.Listener {
 
   private void onReport(NodeLink link, NodeView view, ReportMessage.Report report) {
     judges.vitals().onReport(view, report);
+    if (!view.record().machine().equals(report.machine())) {
+      fleet.update(view, view.record().on(report.machine()));
+    }
     if (state.isLaidOut() && !view.life().isLogKeeper()) {
       planner.onDisk(view, report.disk());
     }

@@ -10,6 +10,7 @@ import dev.understudy.manager.group.Rebuilds;
 import dev.understudy.manager.link.Callers;
 import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.link.NodeLinks;
+import dev.understudy.manager.serve.MailTunnel;
 import dev.understudy.manager.serve.RouteServer;
 import dev.understudy.manager.serve.StatusView;
 import dev.understudy.manager.serve.Tunnel;
@@ -125,6 +126,7 @@ public final class Manager {
     switchboard.accept(Hello.Purpose.OPERATIONS, OperatorMessage.CODEC, Operators::new);
     switchboard.accept(
         Hello.Purpose.TUNNEL, CallMessage.CODEC, () -> new Tunnel(switchboard, this::addressOf));
+    new MailTunnel(env, switchboard, node -> state.isDown(node) ? null : addressOf(node));
     raft = Raft.start(env, switchboard, options.raft(), new Log());
     leaderReachability =
         new LeaderReachability(env, raft, options.id(), node -> state.isDown(node));

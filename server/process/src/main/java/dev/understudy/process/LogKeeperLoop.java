@@ -10,6 +10,7 @@ import dev.understudy.runtime.Security;
 import dev.understudy.runtime.faults.FaultyEnvironment;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -35,6 +36,7 @@ final class LogKeeperLoop {
       Executors.newSingleThreadScheduledExecutor(OwnThreads.factory("log-keeper"));
 
   private @Nullable Running running;
+  private volatile @Nullable RealEnvironment managersLoop;
   private boolean isStopped;
 
   private record Running(RealEnvironment loop, Environment env, LogKeeper keeper) {}
@@ -54,6 +56,7 @@ final class LogKeeperLoop {
 
   /** One that has run before starts at once, since a rebuild of the managers must hear it. */
   void runBeside(RealEnvironment managersLoop, ProcessRole manager) {
+    this.managersLoop = managersLoop;
     if (Files.exists(directory)) {
       want();
     }
@@ -76,6 +79,7 @@ final class LogKeeperLoop {
       RealEnvironment loop = faulty == null ? RealEnvironment.start(runtime) : faulty.real();
       Environment env = faulty == null ? loop : faulty;
       loop.holdDirectory();
+      loop.shareMachineWith(Objects.requireNonNull(managersLoop));
       running =
           new Running(
               loop, env, loop.call(() -> LogKeeper.start(env, options, new Observer() {})).join());

@@ -3,6 +3,7 @@ package dev.understudy.emulator;
 import dev.understudy.env.BootMemory;
 import dev.understudy.env.Disk;
 import dev.understudy.env.Environment;
+import dev.understudy.env.MachineSigns;
 import dev.understudy.env.Network;
 import dev.understudy.env.Timer;
 import dev.understudy.env.Work;
@@ -338,6 +339,11 @@ final class EmulatedProcess implements Environment {
             machine.world.monitor.onEvent(machine, partition, event);
           });
     }
+  }
+
+  @Override
+  public MachineSigns machineSigns() {
+    return machine.signs;
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.understudy.emulator;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Identity;
+import dev.understudy.env.MachineSigns;
 import dev.understudy.env.Rights;
 import dev.understudy.env.Work;
 import java.time.Duration;
@@ -49,6 +50,7 @@ public final class Machine {
 
   Identity identity = Identity.any(Rights.ALL);
   int buildLevel = Environment.BUILD_LEVEL;
+  MachineSigns signs = MachineSigns.UNKNOWN;
   boolean powered = true;
   boolean isolated;
   boolean portClosed;
@@ -144,6 +146,11 @@ public final class Machine {
   /** Sets {@link Environment#buildLevel} for the processes that start here from now on. */
   public void install(int level) {
     buildLevel = level;
+  }
+
+  /** Gives its processes those signs, as if it were one machine with others that have them. */
+  public void show(MachineSigns shown) {
+    signs = shown;
   }
 
   /** Makes all work take this share of its price, as on a slower or faster machine. */

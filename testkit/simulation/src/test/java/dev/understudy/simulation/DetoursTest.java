@@ -82,6 +82,25 @@ class DetoursTest {
     assertMessageCrossesAChain(NODES - 1);
   }
 
+  @Test
+  void aMessagePassesThroughAManagerWhereNoChainOfNodesLeads() {
+    try (HeapRig rig = new HeapRig(RELAY, RELAY, PARTITIONS, 1)) {
+      String from = keyLedBy(rig, 0);
+      String to = keyLedBy(rig, 1);
+      rig.world.cut(rig.nodes.subList(0, 1), rig.nodes.subList(1, 3));
+
+      assertNull(rig.call("send", from, List.of(to), 10));
+      rig.run(5);
+      assertEquals(1L, rig.call("taken", to), "messages that arrived");
+
+      // By then the shortest way gets another chance.
+      rig.run(12);
+      assertNull(rig.call("send", from, List.of(to), 200_000));
+      rig.run(3);
+      assertEquals(2L, rig.call("taken", to), "messages that arrived");
+    }
+  }
+
   private static Follower follow(HeapRig rig, Machine reader) {
     return new Follower(rig.connect(reader.start()), "ann", Cursor.OLDEST);
   }

@@ -11,10 +11,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.client.Outcome;
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
+import dev.understudy.env.Environment;
+import dev.understudy.env.MachineSigns;
 import dev.understudy.manager.serve.StatusView;
 import dev.understudy.node.keeper.LogKeeper;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.Event;
+import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +26,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -414,6 +418,70 @@ class LogKeeperTest {
     }
   }
 
+  /** The manager that would be chosen has another name than the last node, and one of its signs. */
+  @ParameterizedTest
+  @CsvSource({"100, 0", "0, 200"})
+  void norIsOneThatSharesItsAddressOrItsKernel(int address, int kernelBoot) {
+    try (Story story = new Story(1)) {
+      int last = story.primary();
+      story.backups().forEach(node -> story.node(node).show(new MachineSigns(node + 1, node + 1)));
+      story.node(last).show(new MachineSigns(100, 200));
+      story.managers().forEach(each -> each.show(new MachineSigns(address, kernelBoot)));
+      // The leader is the last choice otherwise.
+      int apart = story.cluster.managerLeader();
+      story.managers().get(apart).show(new MachineSigns(101, 201));
+      story.run(ofSeconds(6));
+
+      leaveOneNode(story);
+      assertEquals(NodeIds.logKeeperOf(apart), story.logKeeper());
+
+      story.cluster.managers.get(apart).hold(Machine::kill);
+      StoryClient.Pending write = story.client.sendAppend("waits");
+      story.run(ofSeconds(20));
+      assertNull(write.outcome, "the next leader knows the signs of the absent nodes too");
+      story.cluster.managers.get(apart).release();
+      assertEquals(3L, write.result());
+    }
+  }
+
+  @Test
+  void aKernelThatAllNodesShareRulesNoManagerOut() {
+    try (Story story = new Story(1)) {
+      List<Machine> all = new ArrayList<>(story.nodes());
+      all.addAll(story.managers());
+      all.forEach(each -> each.show(new MachineSigns(all.indexOf(each) + 1, 200)));
+      story.run(ofSeconds(6));
+      leaveOneNode(story);
+    }
+  }
+
+  @Test
+  void itsManagerIsNotRemovedUnaskedUntilTwoNodesHaveTheState() {
+    try (Story story = new Story(1)) {
+      int older = leaveOneNode(story).get(0);
+      StoryOperator operator = new StoryOperator(story);
+      OperatorMessage.Request remove =
+          new OperatorMessage.RemoveManager(NodeIds.managerOf(story.logKeeper()));
+      operator.ask(remove, OperatorMessage.Refused.class);
+
+      story.start(older);
+      story.await(() -> story.config().nodes().stream().noneMatch(NodeIds::isLogKeeper));
+      operator.finish(remove);
+    }
+  }
+
+  @Test
+  void oneThatHasBeenRemovedIsNotNamed() {
+    try (Story story = new Story(1)) {
+      int first = story.cluster.managerLeader() == 0 ? 1 : 0;
+      story.cluster.managers.get(first).unseated = true;
+      Objects.requireNonNull(story.cluster.managers.get(first).logKeeper).start();
+      new StoryOperator(story).finish(new OperatorMessage.RemoveManager(first));
+      leaveOneNode(story);
+      assertNotEquals(NodeIds.logKeeperOf(first), story.logKeeper());
+    }
+  }
+
   private static void putOnHostOf(Story story, int node, Host manager) {
     EmulatedLogKeeper keeper = Objects.requireNonNull(manager.logKeeper);
     LogKeeper.Options own = keeper.options;
@@ -445,6 +513,19 @@ class LogKeeperTest {
       story.client.append("on one disk");
       assertTrue(story.config().alone());
       new StoryOperator(story).awaitAdvice("1 partitions save writes on ONE disk");
+    }
+  }
+
+  @Test
+  void andStatusSaysSoWhileThatLevelIsHeldBack() {
+    try (Story story = Story.withoutLogKeepers(1)) {
+      for (Host manager : story.cluster.managers) {
+        manager.loops.get(0).install(Environment.BUILD_LEVEL);
+        manager.hold(Machine::kill);
+        manager.release();
+        story.run(ofSeconds(3));
+      }
+      new StoryOperator(story).awaitAdvice("last node acknowledges writes on ONE disk");
     }
   }
 

@@ -73,8 +73,16 @@ public sealed interface OperatorMessage {
   /** Adds a running manager. Answered with {@link Progress}, done once it votes. */
   record AddManager(int id, Address address) implements Request {}
 
-  /** Answered with {@link Progress}. To replace a manager, add the new one and remove the old. */
-  record RemoveManager(int id) implements Request {}
+  /**
+   * Answered with {@link Progress}. To replace a manager, add the new one and remove the old.
+   *
+   * @param despiteKeptLogs whether to go on although its log keeper has the second copy of writes
+   */
+  record RemoveManager(int id, boolean despiteKeptLogs) implements Request {
+    public RemoveManager(int id) {
+      this(id, false);
+    }
+  }
 
   /**
    * Recovers a partition that has no intact copy. Answered with a {@link Recovery}.

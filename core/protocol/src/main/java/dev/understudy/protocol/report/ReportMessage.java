@@ -2,6 +2,7 @@ package dev.understudy.protocol.report;
 
 import dev.understudy.env.Address;
 import dev.understudy.env.Identity;
+import dev.understudy.env.MachineSigns;
 import dev.understudy.env.Rights;
 import dev.understudy.protocol.CommitWaits;
 import dev.understudy.protocol.Config;
@@ -135,7 +136,8 @@ public sealed interface ReportMessage {
       List<Integer> damaged,
       List<Integer> showingTheirEnds,
       @Nullable PartitionRanges inStreams,
-      boolean takesStreams)
+      boolean takesStreams,
+      MachineSigns machine)
       implements ReportMessage, FromNode {
     @Override
     public String toString() {
@@ -200,6 +202,7 @@ public sealed interface ReportMessage {
    * @param restoring partitions that a restore has closed, whoever leads them
    * @param damaged partitions found damaged while running, repeated until the report is answered
    * @param olderReadersLevel that of a standby or an archive with an older build, or 0
+   * @param machine as in {@link Register}, which a manager of an earlier build may have taken
    */
   record Report(
       long sequence,
@@ -227,7 +230,8 @@ public sealed interface ReportMessage {
       List<Holdback> holdbacks,
       @Nullable RoleChange roleNews,
       int olderReadersLevel,
-      @Nullable NodeFigures figures)
+      @Nullable NodeFigures figures,
+      MachineSigns machine)
       implements ReportMessage {}
 
   /** The report's damage is committed. The managers' ids stand in the node field. */

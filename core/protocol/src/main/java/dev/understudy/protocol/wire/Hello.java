@@ -141,7 +141,9 @@ public record Hello(
     /** From a client to a node, for the events of consumer groups. */
     CONSUMERS,
     /** From a node to a manager, for calls to a primary that it cannot reach. From level 3. */
-    TUNNEL;
+    TUNNEL,
+    /** Between a node and a manager, for messages that no chain of nodes carries. From level 4. */
+    MAIL_TUNNEL;
 
     boolean isOpenTo(Rights rights) {
       return rights == Rights.ALL
@@ -150,7 +152,7 @@ public record Hello(
             case OPERATIONS, BACKUPS -> rights == Rights.OPERATOR;
             case COPY, LOGS -> isServedBy(rights) || rights == Rights.OPERATOR;
             case REPLICATION, RAFT, MAIL -> isServedBy(rights);
-            case REPORTS, TUNNEL -> rights.isServer();
+            case REPORTS, TUNNEL, MAIL_TUNNEL -> rights.isServer();
           };
     }
 
@@ -161,6 +163,7 @@ public record Hello(
             case CALLS, WATCHES, CONSUMERS, REPLICATION, COPY, BACKUPS, LOGS, MAIL ->
                 rights == Rights.NODE;
             case ROUTES, OPERATIONS, REPORTS, RAFT, TUNNEL -> rights == Rights.MANAGER;
+            case MAIL_TUNNEL -> rights.isServer();
           };
     }
   }

@@ -4,6 +4,7 @@ import dev.understudy.env.BootMemory;
 import dev.understudy.env.Disk;
 import dev.understudy.env.Environment;
 import dev.understudy.env.LeftThread;
+import dev.understudy.env.MachineSigns;
 import dev.understudy.env.Network;
 import dev.understudy.env.Timer;
 import dev.understudy.runtime.RealEnvironment;
@@ -175,6 +176,11 @@ public final class FaultyEnvironment implements Environment {
   @Override
   public Disk disk() {
     return real.disk();
+  }
+
+  @Override
+  public MachineSigns machineSigns() {
+    return real.machineSigns();
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.index.PartitionSet;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.Health;
+import dev.understudy.manager.state.NodeRecord;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
@@ -13,6 +14,7 @@ import dev.understudy.protocol.report.DiskUse;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Levels;
 import java.util.Comparator;
+import java.util.function.IntPredicate;
 
 /**
  * Names a manager's machine as the stand-in of a partition that has no second node (rule 1), and
@@ -29,6 +31,7 @@ public final class LogKeepers {
   private final PartitionSet asking = new PartitionSet();
 
   private int ofLeader = NodeIds.NONE;
+  private IntPredicate isSeated = manager -> true;
 
   LogKeepers(PartitionFacts facts) {
     this.facts = facts;
@@ -52,6 +55,11 @@ public final class LogKeepers {
   /** Every decision waits for the leading manager's disk, so its own is the last choice. */
   public void spare(int leader) {
     ofLeader = NodeIds.logKeeperOf(leader);
+  }
+
+  /** A manager that has been removed may still run, but its disk is about to go. */
+  public void onlyOf(IntPredicate seatedManagers) {
+    isSeated = seatedManagers;
   }
 
   /** Whether writes wait because none of them can take the partition. */
@@ -111,11 +119,13 @@ public final class LogKeepers {
     return keeper.health() == Health.UP
         && !fleet.isMute(keeper)
         && !draft.isMember(keeper.node())
+        && isSeated.test(NodeIds.managerOf(keeper.node()))
         && !facts.isLogKeeperBesidePrimary(keeper.node(), draft);
   }
 
   /** One that has held the partition must catch up first, so it comes after those that need not. */
   private void name(Draft draft) {
+    NodeRecord primary = facts.view(draft.primary()).record();
     fleet.logKeepers().stream()
         .filter(keeper -> isCandidate(keeper, draft) && facts.confirm(keeper.life(), draft))
         .filter(keeper -> mayTry(keeper, draft))
@@ -123,6 +133,7 @@ public final class LogKeepers {
             Comparator.comparingLong((NodeView keeper) -> failedNanos(keeper, draft))
                 .thenComparing(LogKeepers::isFull)
                 .thenComparing(keeper -> draft.names(keeper.node()))
+                .thenComparing(keeper -> SharedMachines.areNear(keeper.record(), primary))
                 .thenComparing(keeper -> keeper.node() == ofLeader)
                 .thenComparingInt(NodeView::node))
         .ifPresent(

@@ -219,17 +219,13 @@ final class PartitionFacts {
     return surveyed(draft, view) == Surveys.Result.OUT_OF_REACH;
   }
 
-  /**
-   * Whether it is a log keeper on the primary's host, and so no second disk. Where all nodes share
-   * that host, as in a trial, processes stand for machines.
-   */
+  /** Whether it is a log keeper on the primary's machine, and so no second disk. */
   boolean isLogKeeperBesidePrimary(int node, Draft draft) {
-    if (!NodeIds.isLogKeeper(node)) {
-      return false;
-    }
-    String host = view(draft.primary()).record().address().host();
-    Predicate<NodeView> isThere = view -> view.record().address().host().equals(host);
-    return isThere.test(fleet.view(node)) && !fleet.views().stream().allMatch(isThere);
+    return NodeIds.isLogKeeper(node)
+        && SharedMachines.isBeside(
+            fleet.view(node).record(),
+            view(draft.primary()).record(),
+            fleet.views().stream().map(NodeView::record).toList());
   }
 
   /** Whether any machine is alive besides that node's and the primary's. */

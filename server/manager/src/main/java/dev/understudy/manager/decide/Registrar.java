@@ -218,7 +218,8 @@ final class Registrar {
             provenBoots(view, lastOnDisk(view, life), form),
             schema,
             Health.UP,
-            draining);
+            draining,
+            form.machine());
     Mark mark = new Mark(life, form.mark().position());
     if (view == null) {
       round.batch.nodes.add(record);

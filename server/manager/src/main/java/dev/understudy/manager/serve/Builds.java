@@ -98,6 +98,12 @@ public final class Builds {
         new StringBuilder(
             "feature level %d waits until every node and manager runs it, and until then you can go back"
                 .formatted(newest));
+    if (state.level() < Levels.THIRD
+        && state.hasPlan()
+        && state.plan().replicas() > 1
+        && state.plan().minCopies() == 1) {
+      text.append(", but a partition's last node acknowledges writes on ONE disk");
+    }
     names.forEach(
         (level, each) ->
             text.append(level == ABSENT ? "; absent: " : "; level " + level + ": ")

@@ -7,6 +7,7 @@ import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.Health;
 import dev.understudy.manager.work.Agenda;
+import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.RoleChange;
@@ -19,10 +20,12 @@ import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.raft.Raft;
 import dev.understudy.service.schema.UpgradeRules;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's answers to operators. A command only commits an intent, which the rules then carry
@@ -114,8 +117,7 @@ public final class OperatorDesk {
       boolean votes = raft.seats().stream().anyMatch(seat -> seat.id() == add.id() && seat.voter());
       reply.accept(seating(raft.add(add.id(), add.address()), votes, add.id(), "added"));
     } else if (request instanceof OperatorMessage.RemoveManager remove) {
-      boolean gone = raft.seats().stream().noneMatch(seat -> seat.id() == remove.id());
-      reply.accept(seating(raft.remove(remove.id()), gone, remove.id(), "removed"));
+      reply.accept(removeManager(remove));
     } else if (request instanceof OperatorMessage.Recover recover
         && (state.hasConfig(recover.partition()) || exists(recover.partition(), reply))) {
       recoveries.recover(recover, reply);
@@ -133,6 +135,36 @@ public final class OperatorDesk {
       String objection = orders.objectionTo(check.schema());
       reply.accept(new OperatorMessage.ServiceChecked(objection));
     }
+  }
+
+  private Reply removeManager(OperatorMessage.RemoveManager order) {
+    int id = order.id();
+    boolean gone = raft.seats().stream().noneMatch(seat -> seat.id() == id);
+    int kept = gone || order.despiteKeptLogs() ? 0 : partitionsKeptBy(NodeIds.logKeeperOf(id));
+    if (kept > 0) {
+      return new Refused(
+          ("manager:%d keeps the only second copy of writes to %d partitions, in its kept-logs."
+                  + " Start a second node, and wait until `status` no longer warns of ONE disk. If"
+                  + " you move kept-logs to the new manager's directory, or that disk is gone for"
+                  + " good, add --despite-kept-logs")
+              .formatted(id, kept));
+    }
+    return seating(raft.remove(id), gone, id, "removed");
+  }
+
+  /** A configuration forgets a log keeper once two nodes have the state (rule 7). */
+  private int partitionsKeptBy(int keeper) {
+    NodeView found = fleet.find(keeper);
+    return found == null
+        ? 0
+        : StatusView.count(
+            Arrays.stream(found.entry().partitions())
+                .mapToObj(state::config)
+                .filter(config -> config.isHolder(keeper) || !isLost(config.former(keeper))));
+  }
+
+  private static boolean isLost(@Nullable Member former) {
+    return former == null || former.isLost();
   }
 
   /** Nothing is committed, since the word holds only for the jump that the operator has seen. */

@@ -1,6 +1,7 @@
 package dev.understudy.manager.state;
 
 import dev.understudy.env.Address;
+import dev.understudy.env.MachineSigns;
 import dev.understudy.manager.placement.Placement;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.Member;
@@ -24,7 +25,29 @@ public record NodeRecord(
     List<Long> provenBoots,
     int schema,
     Health health,
-    boolean draining) {
+    boolean draining,
+    MachineSigns machine) {
+  /** That of a node whose machine is not known. */
+  public NodeRecord(
+      Member life,
+      Rack rack,
+      Address address,
+      List<Mark> earlierBoots,
+      List<Long> provenBoots,
+      int schema,
+      Health health,
+      boolean draining) {
+    this(
+        life,
+        rack,
+        address,
+        earlierBoots,
+        provenBoots,
+        schema,
+        health,
+        draining,
+        MachineSigns.UNKNOWN);
+  }
 
   public int node() {
     return life.node();
@@ -37,11 +60,17 @@ public record NodeRecord(
 
   public NodeRecord withHealth(Health verdict) {
     return new NodeRecord(
-        life, rack, address, earlierBoots, provenBoots, schema, verdict, draining);
+        life, rack, address, earlierBoots, provenBoots, schema, verdict, draining, machine);
   }
 
   public NodeRecord withDraining(boolean drain) {
-    return new NodeRecord(life, rack, address, earlierBoots, provenBoots, schema, health, drain);
+    return new NodeRecord(
+        life, rack, address, earlierBoots, provenBoots, schema, health, drain, machine);
+  }
+
+  public NodeRecord on(MachineSigns signs) {
+    return new NodeRecord(
+        life, rack, address, earlierBoots, provenBoots, schema, health, draining, signs);
   }
 
   /** Whether it may be given more to do. */

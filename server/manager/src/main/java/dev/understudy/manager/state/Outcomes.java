@@ -1,6 +1,7 @@
 package dev.understudy.manager.state;
 
 import dev.understudy.env.Address;
+import dev.understudy.env.MachineSigns;
 import dev.understudy.manager.ClusterPlan;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Mark;
@@ -127,7 +128,8 @@ public final class Outcomes {
       int level,
       @Nullable Role role,
       List<Long> rebuildOrders,
-      long backupMillis) {
+      long backupMillis,
+      List<MachineSigns> machinesOfNodes) {
     static final Codec<Rest> CODEC = Records.growing(Rest.class);
 
     /** It starts with its length, and the earlier layout with a number of notes, which is less. */
@@ -169,7 +171,8 @@ public final class Outcomes {
           0,
           null,
           List.of(),
-          0);
+          0,
+          List.of());
     }
   }
 
@@ -250,7 +253,8 @@ public final class Outcomes {
             level,
             role,
             rebuildOrders,
-            backupMillis),
+            backupMillis,
+            nodes.stream().map(NodeRecord::machine).toList()),
         out);
     return out.toBytes();
   }
@@ -292,6 +296,9 @@ public final class Outcomes {
       batch.seatedManagers.addAll(rest.seatedManagers());
       for (int i = 0; i < rest.zonesOfNodes().size(); i++) {
         batch.nodes.set(i, body.nodes().get(i).inZone(rest.zonesOfNodes().get(i)));
+      }
+      for (int i = 0; i < rest.machinesOfNodes().size(); i++) {
+        batch.nodes.set(i, batch.nodes.get(i).on(rest.machinesOfNodes().get(i)));
       }
     }
     return batch;

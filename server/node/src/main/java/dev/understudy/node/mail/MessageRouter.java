@@ -28,6 +28,9 @@ final class MessageRouter {
    */
   private static final int SCOUTED = -3;
 
+  /** From here down, it names a manager by its place in their list. No node's id reaches this. */
+  private static final int THROUGH_A_MANAGER = SCOUTED - (1 << 30);
+
   private static final long MOST_BACKLOG_BYTES = 16 << 20;
 
   /** After a cut, a new connection is quicker than TCP's next try. */
@@ -36,6 +39,7 @@ final class MessageRouter {
   private static final long IDLE_NANOS = 300_000_000_000L;
 
   final DetourSearch detourSearch;
+  final WaysThroughManagers throughManagers;
 
   private final NodeParts parts;
   private final PartitionLocations partitionLocations;
@@ -59,6 +63,7 @@ final class MessageRouter {
     this.receiver = receiver;
     self = parts.log().self().node();
     detourSearch = new DetourSearch(self, partitionLocations);
+    throughManagers = new WaysThroughManagers(parts, receiver);
     parts.switchboard().accept(Hello.Purpose.MAIL, MailMessage.CODEC, Road::new);
   }
 
@@ -66,9 +71,17 @@ final class MessageRouter {
     return SCOUTED - node;
   }
 
+  static int throughManager(int place) {
+    return THROUGH_A_MANAGER - place;
+  }
+
+  static boolean leadsThroughAManager(int detour) {
+    return detour <= THROUGH_A_MANAGER;
+  }
+
   /** The node has answered a probe that took that detour. */
   void onAnswer(int node, int detour) {
-    if (detour <= SCOUTED) {
+    if (detour <= SCOUTED && !leadsThroughAManager(detour)) {
       detourSearch.onAnswer(node, SCOUTED - detour);
     }
   }
@@ -77,6 +90,8 @@ final class MessageRouter {
   Way to(int node, int detour) {
     if (node == self) {
       return this::toSelf;
+    } else if (leadsThroughAManager(detour)) {
+      return throughManagers.to(node, THROUGH_A_MANAGER - detour);
     }
     Ring ring = partitionLocations.ring();
     List<Integer> hops = new ArrayList<>(List.of(self));
@@ -145,6 +160,7 @@ final class MessageRouter {
   }
 
   void onTick() {
+    throughManagers.onTick();
     long now = parts.clock().awakeNanos();
     for (Road road : List.copyOf(open)) {
       if (road.isStuck() || now - road.heardNanos > IDLE_NANOS) {

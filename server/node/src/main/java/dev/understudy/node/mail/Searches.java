@@ -36,6 +36,10 @@ final class Searches {
   private record Detour(int choice, long foundNanos) {
     /** Then the shortest way gets another chance. */
     static final long LIFE_NANOS = 10_000_000_000L;
+
+    boolean isFresh(long nowNanos) {
+      return nowNanos - foundNanos < LIFE_NANOS;
+    }
   }
 
   Searches(Environment env, PartitionLocations partitionLocations, MessageRouter messageRouter) {
@@ -51,9 +55,9 @@ final class Searches {
       return null;
     }
     Detour detour = detours.get(node);
-    boolean isFresh = detour != null && env.nanos() - detour.foundNanos < Detour.LIFE_NANOS;
     return messageRouter.to(
-        node, detour != null && isFresh ? detour.choice : MessageRouter.SHORTEST);
+        node,
+        detour != null && detour.isFresh(env.nanos()) ? detour.choice : MessageRouter.SHORTEST);
   }
 
   private boolean isSought(int partition) {
@@ -144,6 +148,7 @@ final class Searches {
               isLastResort ? MessageRouter.STRAIGHT : env.random().nextInt(Integer.MAX_VALUE);
           probe(route.primary(), partition, detour);
           messageRouter.detourSearch.askAgain(route.primary(), this::probeThrough);
+          probeThroughAManager(route.primary());
         }
       }
       if (rounds > MANAGERS_ROUNDS) {
@@ -156,6 +161,22 @@ final class Searches {
       }
       timer =
           env.schedule(rounds < QUICK_ROUNDS ? QUICK_GAP_NANOS : SLOW_GAP_NANOS, this::askAround);
+    }
+
+    /** The way that last led there is tried at once, and another only after all quicker ones. */
+    private void probeThroughAManager(int node) {
+      Detour last = detours.get(node);
+      if (last != null && MessageRouter.leadsThroughAManager(last.choice) && rounds == 2) {
+        probe(node, partition, last.choice);
+      } else if (rounds >= QUICK_ROUNDS && node != NodeIds.NONE) {
+        if (last != null && last.isFresh(env.nanos())) {
+          probe(node, partition, last.choice);
+        }
+        int manager = messageRouter.throughManagers.takeTurnToAsk(node);
+        if (manager >= 0) {
+          probe(node, partition, MessageRouter.throughManager(manager));
+        }
+      }
     }
 
     private void probeThrough(int node, int through) {

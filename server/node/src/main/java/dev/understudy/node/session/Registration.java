@@ -101,7 +101,8 @@ final class Registration {
                 .filter(each -> log.partition(each).endBeforeDamage() != null)
                 .toList(),
             inStreams(),
-            identity.takesStreams()));
+            identity.takesStreams(),
+            env.machineSigns()));
   }
 
   private @Nullable PartitionRanges inStreams() {

@@ -181,7 +181,8 @@ final class Reporter {
             state.holdbacks().all(),
             node.roleNews(),
             node.olderReadersLevel(),
-            node.figures());
+            node.figures(),
+            env.machineSigns());
     group.reach().check();
     (unanswered > 0 ? group.all() : group.leaderOrAll()).forEach(link -> link.ask(report));
     unanswered++;

@@ -24,7 +24,8 @@ enum RecordKind {
   WRITE_FILE("write or sync a file"),
   READ_FILE("read a file"),
   BOOT_MEMORY("use its boot memory"),
-  READ_STORE("read its store");
+  READ_STORE("read its store"),
+  MACHINE("look which machine it is on");
 
   static final RecordKind[] ALL = values();
 

@@ -3,6 +3,7 @@ package dev.understudy.process.recording;
 import dev.understudy.env.BootMemory;
 import dev.understudy.env.Disk;
 import dev.understudy.env.Environment;
+import dev.understudy.env.MachineSigns;
 import dev.understudy.env.Network;
 import dev.understudy.env.Timer;
 import java.util.Arrays;
@@ -116,6 +117,13 @@ public abstract class TapedEnvironment implements Environment {
   @Override
   public Disk disk() {
     return disk;
+  }
+
+  @Override
+  public MachineSigns machineSigns() {
+    return new MachineSigns(
+        (int) tape.number(RecordKind.MACHINE, () -> world().machineSigns().address()),
+        (int) tape.number(RecordKind.MACHINE, () -> world().machineSigns().kernelBoot()));
   }
 
   @Override

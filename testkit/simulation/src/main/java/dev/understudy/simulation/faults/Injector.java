@@ -373,7 +373,7 @@ public final class Injector {
         () -> {
           host.unseated = true;
           retryingOperator.repeat(
-              new OperatorMessage.RemoveManager(id), () -> true, () -> replace(id, host));
+              new OperatorMessage.RemoveManager(id, true), () -> true, () -> replace(id, host));
         });
     if (replacements.size() == 1) {
       replacements.element().run();
