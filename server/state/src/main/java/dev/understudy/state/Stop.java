@@ -27,6 +27,11 @@ public record Stop(String reason, Extent extent, boolean hasFailedARead, int onl
     return stop != null && stop.extent == Extent.WHOLE;
   }
 
+  /** Whether other rows, or the stream's other partitions, go on. */
+  public boolean sparesTheRest() {
+    return extent != Extent.WHOLE || onlyPartitions > 0;
+  }
+
   /** Whether it is worth a copy. */
   public boolean lasts() {
     return extent != Extent.PART_FOR_NOW;

@@ -389,12 +389,15 @@ class DamagedRowsTest {
     return saved;
   }
 
-  static void assertLogIsShort(Story story, int node) {
-    long logBytes =
-        story.node(node).drive().list().entrySet().stream()
-            .filter(file -> file.getKey().startsWith("log-"))
-            .mapToLong(file -> file.getValue())
-            .sum();
+  static long logBytes(Story story, int node) {
+    return story.node(node).drive().list().entrySet().stream()
+        .filter(file -> file.getKey().startsWith("log-"))
+        .mapToLong(file -> file.getValue())
+        .sum();
+  }
+
+  private static void assertLogIsShort(Story story, int node) {
+    long logBytes = logBytes(story, node);
     assertTrue(logBytes < 300_000, logBytes + " bytes of log on node " + node);
   }
 

@@ -110,18 +110,28 @@ class DamagedStreamsTest {
     assertFewPartitionsStop(length -> 10);
   }
 
-  @Test
-  void idsThatEveryMemberHasLostKeepNoOtherPartitionFromBeingTrimmedOrCopied() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void idsThatEveryMemberHasLostKeepNoOtherPartitionFromBeingTrimmedOrCopied(boolean isOneLate) {
     try (Story story = story()) {
       story.run(ofSeconds(70));
+      // These are only in the log, so every replica meets the damage as it starts.
+      IntStream.range(0, 100)
+          .mapToObj(number -> story.client.send("append", "busy" + number, "z"))
+          .toList()
+          .forEach(StoryClient.Pending::result);
       for (int node : NODES) {
         story.stop(node, Machine::kill);
         var drive = DamagedRowsTest.harmed(story, node);
         DamagedRowsTest.runsOn(drive).forEach(file -> drive.flipBit(file, 10));
         DamagedRowsTest.dropParity(drive);
       }
-      NODES.forEach(story::start);
+      NODES.stream().filter(node -> node != 2 || !isOneLate).forEach(story::start);
       IntStream.range(0, 100).forEach(number -> story.client.send("list", "busy" + number, 1));
+      if (isOneLate) {
+        story.await(() -> story.config().member(2) == null);
+        story.start(2);
+      }
       story.run(ofSeconds(70));
 
       Config sound =
@@ -132,9 +142,10 @@ class DamagedStreamsTest {
               .mapToObj(number -> "later" + number)
               .filter(user -> story.config(user).partition() == sound.partition())
               .toList();
-      users.forEach(user -> story.client.send("append", user, "y".repeat(2000)).result());
+      users.forEach(user -> story.client.send("append", user, "y".repeat(6000)).result());
       story.run(ofSeconds(25));
-      NODES.forEach(node -> DamagedRowsTest.assertLogIsShort(story, node));
+      // Over 2 MB have been written. The log from before the division stays, beside the limit.
+      NODES.forEach(node -> assertTrue(DamagedRowsTest.logBytes(story, node) < 500_000));
       story.wipe(0);
       story.start(0);
       story.run(ofSeconds(5));
@@ -144,7 +155,7 @@ class DamagedStreamsTest {
           .ask(new OperatorMessage.Resume(-1, true), OperatorMessage.Progress.class);
       story.run(ofSeconds(11));
       for (int number = 0; number < 100; number++) {
-        assertEquals(2L, story.client.send("append", "busy" + number, "resumed").result());
+        assertEquals(3L, story.client.send("append", "busy" + number, "resumed").result());
       }
     }
   }

@@ -228,7 +228,12 @@ public sealed interface PeerMessage {
     LOG_ONLY,
     WHOLE,
     /** As {@link #LOG_ONLY}, with an overlong log that must stay. It needs the second level. */
-    LOG_FULL;
+    LOG_FULL,
+    /**
+     * It would be whole, but for some of its stream's partitions, which are damaged or have
+     * stopped. It needs the fourth level.
+     */
+    PARTLY_WHOLE;
 
     private static final Fitness[] ALL = values();
   }

@@ -112,7 +112,7 @@ public final class LedLoads {
     return primary.isServing()
         && primary.followers.areSettled()
         && replica.state.appliedIndex() >= primary.firstIndex()
-        && (stop == null || !Stop.isWhole(stop) || stop.onlyPartitions() > 0)
+        && (stop == null || stop.sparesTheRest())
         && states.mayEnd(replica.partition);
   }
 }

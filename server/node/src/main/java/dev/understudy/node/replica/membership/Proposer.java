@@ -1,6 +1,7 @@
 package dev.understudy.node.replica.membership;
 
 import dev.understudy.node.link.PeerMessage.Fitness;
+import dev.understudy.node.replica.health.StoppedReplicas;
 import dev.understudy.node.replica.protocol.Follower;
 import dev.understudy.node.replica.protocol.Primary;
 import dev.understudy.node.replica.protocol.Replica;
@@ -13,6 +14,7 @@ import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.Proposal.Kind;
 import dev.understudy.protocol.Standing;
 import dev.understudy.protocol.wire.Levels;
+import dev.understudy.state.Stop;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -296,8 +298,23 @@ public final class Proposer {
   }
 
   private boolean isACopy(Follower follower) {
-    return follower.fitness() == Fitness.WHOLE
-        || replica.config().isComplete(follower.member.node());
+    return hasTheState(follower) || replica.config().isComplete(follower.member.node());
+  }
+
+  /**
+   * A damaged primary gives no copy, so a replica that is damaged too would never join again, and
+   * the stream could not be divided. An absent former may be sound, and is kept only while members
+   * are missing.
+   */
+  private boolean hasTheState(Follower follower) {
+    if (follower.fitness() != Fitness.PARTLY_WHOLE) {
+      return follower.fitness() == Fitness.WHOLE;
+    }
+    Config config = replica.config();
+    Stop own = StoppedReplicas.of(replica);
+    return own != null
+        && own.lasts()
+        && config.formers().stream().allMatch(each -> config.isHolder(each.node()));
   }
 
   /**
@@ -306,7 +323,7 @@ public final class Proposer {
    */
   private boolean isReadyToJoin(Follower learner) {
     return learner.keepsUp()
-        && learner.fitness() == Fitness.WHOLE
+        && hasTheState(learner)
         && (primary.followers.isShortOfAMachine()
             || (!primary.lagging.wouldLag(learner)
                 && (learner.isLeftOut || (learner.link.isSteady() && !learner.isBusyElsewhere()))));
@@ -343,7 +360,7 @@ public final class Proposer {
     for (Follower follower : chosen) {
       int node = follower.member.node();
       members.add(follower.link.remote());
-      if (follower.fitness() == Fitness.WHOLE) {
+      if (hasTheState(follower)) {
         filled |= config.filling().contains(node);
       } else if (!config.isComplete(node)) {
         filling.add(node);

@@ -12,6 +12,7 @@ import dev.understudy.node.replica.health.StoppedReplicas;
 import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.wire.Levels;
+import dev.understudy.state.Stop;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -254,7 +255,18 @@ public final class Backup implements ReplicaRole {
       return Fitness.LOG_FULL;
     }
     boolean whole = replica.hasState() && (replica.isComplete() || hasCaughtUp());
-    return whole && StoppedReplicas.of(replica) == null ? Fitness.WHOLE : Fitness.LOG_ONLY;
+    if (!whole) {
+      return Fitness.LOG_ONLY;
+    }
+    Stop stop = StoppedReplicas.of(replica);
+    if (stop == null) {
+      return Fitness.WHOLE;
+    }
+    return replica.config().stream() != null
+            && stop.sparesTheRest()
+            && replica.node.parts.switchboard().level() >= Levels.FOURTH
+        ? Fitness.PARTLY_WHOLE
+        : Fitness.LOG_ONLY;
   }
 
   private boolean hasCaughtUp() {
