@@ -2,6 +2,7 @@ package dev.understudy.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.api.Eraser;
 import dev.understudy.api.Internal;
 import dev.understudy.api.Key;
 import dev.understudy.api.KeyState;
@@ -78,6 +79,62 @@ class AddedServiceTest {
     Subject subject =
         Subject.of(Alone.class, Map.of(), null)
             .upgradedTo(List.of(Telling.class, StoredCopies.class));
+    Scenario scenario =
+        Scenario.parse("fleet.nodes = 3\nworkload = { users = 9, rate = 20, duration = '24s' }");
+
+    Report report = new Simulation(scenario, subject, 1).run().report();
+
+    assertTrue(report.ok() && report.number("upgraded_writes") > 0, report.toText());
+  }
+
+  interface Relays extends Sums {
+    /** Step 1 has the archive of that name erased, by step 2. */
+    @Internal
+    void relay(@Key String key, int step);
+  }
+
+  static class Relaying extends Alone implements Relays {
+    final Outbox<Relays> own;
+    private final Eraser eraser;
+
+    Relaying(Outbox<Relays> own, Eraser eraser) {
+      this.own = own;
+      this.eraser = eraser;
+    }
+
+    @Override
+    public void relay(String key, int step) {
+      if (step == 1) {
+        own.send(it -> it.relay("archive " + key, 2));
+      } else if (step == 2) {
+        eraser.eraseKey();
+      }
+    }
+  }
+
+  /** Its second message is put off behind the first, and is then erased from between others. */
+  static final class RelayingAndTelling extends Relaying {
+    private final Outbox<Copies> copies;
+
+    RelayingAndTelling(Outbox<Relays> own, Eraser eraser, Outbox<Copies> copies) {
+      super(own, eraser);
+      this.copies = copies;
+    }
+
+    @Override
+    public long add(String user, int amount) {
+      copies.send(it -> it.add("archive of all", amount));
+      own.send(it -> it.relay("archive of all", 0));
+      own.send(it -> it.relay("of all", 1));
+      return super.add(user, amount);
+    }
+  }
+
+  @Test
+  void aMessageThatWasPutOffAndErasedIsNotMissed() {
+    Subject subject =
+        Subject.of(Relaying.class, Map.of(), null)
+            .upgradedTo(List.of(RelayingAndTelling.class, StoredCopies.class));
     Scenario scenario =
         Scenario.parse("fleet.nodes = 3\nworkload = { users = 9, rate = 20, duration = '24s' }");
 

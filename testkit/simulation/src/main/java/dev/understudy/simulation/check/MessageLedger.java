@@ -58,6 +58,7 @@ public final class MessageLedger {
     /** What entries that were given up have sent or taken. Each may be lost or doubled. */
     final Set<Letter> givenUp = new HashSet<>();
 
+    final PutOffMessages putOff = new PutOffMessages();
     boolean isIncomplete;
   }
 
@@ -134,7 +135,9 @@ public final class MessageLedger {
         });
   }
 
-  /** Notes the messages whose calls an entry has made. */
+  /**
+   * Notes the messages whose calls an entry has made, and those whose turn an erasure has taken.
+   */
   public void addRan(int partition, Entry entry) {
     for (Entry each : entry.writes()) {
       Parcel.Message message =
@@ -145,6 +148,8 @@ public final class MessageLedger {
         add(partitions.get(partition).ran, message);
       }
     }
+    Followed target = partitions.get(partition);
+    target.putOff.follow(entry, erased -> add(target.ran, erased));
   }
 
   /** The message whose call a command makes, at its arrival or after it was put off. */
