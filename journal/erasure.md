@@ -24,7 +24,7 @@ A retry of a write that has run is harmless, since its id is known or has expire
 - **A row that expires** needs due work in services that have none, and proof that the ids' horizon has passed it.
 - **A row for good, under the key's hash,** was chosen. One more row has the latest time of all, and an instance reads that once. So a write pays one comparison, and only those from before some erasure look further.
 
-The moment of a service's erasure is when its id was made, and not when it ran. Otherwise a caller that sends `deleteAccount` and `join` together, or whose clock is a few milliseconds behind, would have its `join` dropped. A mark far in the future holds only for ids that are far in the future too, or one wrong clock would close the key for as long.
+Which time the row holds has [a page of its own](erasure-fences.md).
 
 A retry still gets its first result. Ids do not know their key, so the alternatives were to drop all of a partition's results, which harms other keys' callers, or to hide bytes that stay all the same. An idle partition keeps its last results until its next write, which the manual says.
 
@@ -54,4 +54,4 @@ Files that were set aside are never deleted by a node, since they may be the onl
 
 `ErasedForGood` replays the log into a table of its own. Of the seeds 10,001 to 11,000, the 364 that draw erasures or a short `log_age` passed. In 259 a key was erased, in 41 of them beside a `recover`. The checkers of events had to learn of erasures in any case, since a user's service may call `eraseKey()` under `sim`.
 
-Not done: the checker of messages does not know that an erasure removes one that was put off, and would call it missing. `export --key` is bounded by the start of the JVM, for which an archive of classes is the next step.
+Not done: `export --key` is bounded by the start of the JVM, for which an archive of classes is the next step.

@@ -8,6 +8,6 @@
 
 **Fix.** The client's clock halts where it would go back by up to a second.
 
-**What is left.** Two clients' dates still differ by some milliseconds, so one's write just behind the other's erasure may be dropped. It changes nothing, and its caller is told.
+**What was left.** Two clients' dates still differed by some milliseconds, so one's write just behind the other's erasure could be dropped. [A later fence](../erasure-fences.md) has ended that.
 
 **Test.** `ClusterClockTest.answersThatCameLateDateNoIdBeforeAnEarlierOne`. The real run was not repeated with a trace of the dates, so the cause is inferred from the code.
