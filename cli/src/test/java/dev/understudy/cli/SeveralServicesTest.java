@@ -2,6 +2,7 @@ package dev.understudy.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -12,6 +13,7 @@ import dev.understudy.api.Write;
 import dev.understudy.cli.cluster.FreePorts;
 import dev.understudy.client.FeedCursor;
 import dev.understudy.remote.Cluster;
+import dev.understudy.remote.CursorException;
 import dev.understudy.remote.Event;
 import dev.understudy.remote.Feed;
 import dev.understudy.remote.GroupConsumer;
@@ -23,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -197,7 +200,13 @@ class SeveralServicesTest {
         assertEquals(List.of(sent), valuesOf(mail.read("ann", Cursor.OLDEST, 1).join()));
         assertEquals(List.of(7L), valuesOf(earned.read("ann", Cursor.OLDEST, 9).join()));
 
+        Cursor seen = earned.read("ann", Cursor.OLDEST, 9).join().get(0).cursor();
+        points.add("ann", 1);
+        assertEquals(1L, consumed.take());
         points.close("ann");
+        assertInstanceOf(
+            CursorException.class,
+            assertThrows(CompletionException.class, earned.read("ann", seen, 9)::join).getCause());
         assertEquals(List.of(), earned.read("ann", Cursor.OLDEST, 9).join());
         assertEquals(List.of(sent), valuesOf(mail.next("ann", Cursor.OLDEST).join()));
         assertEquals(2, points.add("ann", 2));
@@ -282,6 +291,7 @@ class SeveralServicesTest {
           List.of(
               Map.of("service", "Points", "erased", "1"),
               Map.of("service", "Mail", "text", "You have ordered tea"),
+              Map.of("service", "Points", "erased", "1"),
               Map.of("service", "Points", "value", "2")),
           jedis
               .xread(XReadParams.xReadParams(), Map.of("ann", new StreamEntryID()))

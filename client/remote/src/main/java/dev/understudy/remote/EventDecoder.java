@@ -3,6 +3,7 @@ package dev.understudy.remote;
 import dev.understudy.client.Outcome;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.EventType;
+import dev.understudy.service.encoding.TaggedValue;
 import dev.understudy.service.events.StoredEvent;
 import dev.understudy.service.schema.Schema;
 import java.util.List;
@@ -73,6 +74,13 @@ final class EventDecoder<E> {
   /** Whether there are events, and it takes none of them. */
   boolean passesOver(List<StoredEvent> events) {
     return !events.isEmpty() && events.stream().noneMatch(this::takes);
+  }
+
+  /** Whether its own service has erased one of them. */
+  boolean missesAnyOf(List<StoredEvent> events) {
+    return events.stream()
+        .map(event -> TaggedValue.decode(event.value()))
+        .anyMatch(event -> event.isErased() && event.service().equals(service));
   }
 
   private boolean mayRead(StoredEvent event) {

@@ -190,6 +190,10 @@ public final class RemoteEvents<E> {
     private final @Nullable String key;
     private final Question question;
     private final BiConsumer<EventPage, CompletableFuture<R>> settle;
+
+    /** Whether it began behind one of the key's events, and not at the oldest or at a time. */
+    private final boolean isInKeysHistory;
+
     private @Nullable Cursor after;
     private Watches.@Nullable Request request;
 
@@ -200,6 +204,7 @@ public final class RemoteEvents<E> {
         BiConsumer<EventPage, CompletableFuture<R>> settle) {
       this.key = key;
       this.after = after;
+      isInKeysHistory = key != null && after != null && after.millis() > 0 && after.serial() != 0;
       this.question = question;
       this.settle = settle;
     }
@@ -218,9 +223,13 @@ public final class RemoteEvents<E> {
 
     @Override
     public void onPage(EventPage page) {
-      if (page.verdict() != EventPage.Verdict.HOLDS) {
+      EventPage.Verdict verdict =
+          isInKeysHistory && decoder.missesAnyOf(page.events())
+              ? EventPage.Verdict.LOST
+              : page.verdict();
+      if (verdict != EventPage.Verdict.HOLDS) {
         String cursor = "the cursor %s of '%.60s'".formatted(after, key);
-        future.completeExceptionally(new CursorException(cursor, page.verdict()));
+        future.completeExceptionally(new CursorException(cursor, verdict));
       } else if (decoder.passesOver(page.events())) {
         after = page.events().get(page.events().size() - 1).cursor();
         cluster.startLaterFor(future, this::start);

@@ -146,7 +146,9 @@ final class Replies extends ResultParts {
     for (List<StoredEvent> events : streams.keys()) {
       beginStream(events.get(0).key(), events.size());
       for (StoredEvent event : events) {
-        onValue(List.of(event.cursor(), streams.type().fieldsOf(event.value())));
+        List<Object> fields = streams.type().fieldsOf(event.value());
+        // Redis has no entry without a field, and some libraries misread one.
+        onValue(List.of(event.cursor(), fields.isEmpty() ? List.of("value", "") : fields));
       }
     }
   }

@@ -7,6 +7,7 @@ import dev.understudy.gateway.pipeline.WriteDefaults;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +51,12 @@ class FailedCommandTest extends GatewayFixture {
     assertEquals("[d, 2]", client.read());
     String listed = String.valueOf(client.ask("METHODS"));
     assertTrue(listed.contains("DOCS.PUT") && !listed.contains("DOCS.INDEX"), listed);
+  }
+
+  @Test
+  void anIdFromBeforeTheMarkMayHaveRun() throws Exception {
+    UUID earlier = new UUID((System.currentTimeMillis() - 120_000) << 16 | 0x7000, Long.MIN_VALUE);
+    assertStarts("-UNKNOWN", connect().ask("DOCS.INDEX d ID " + earlier + " AFTER NONE"));
   }
 
   /** A write behind it may destroy what it was to fetch. */

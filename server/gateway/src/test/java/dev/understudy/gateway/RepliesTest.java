@@ -1,10 +1,14 @@
 package dev.understudy.gateway;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.Cursor;
+import dev.understudy.api.Events;
 import dev.understudy.api.Key;
 import dev.understudy.api.Read;
+import dev.understudy.api.Store;
 import dev.understudy.gateway.pipeline.Reply;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.service.EventType;
@@ -84,5 +88,26 @@ class RepliesTest extends GatewayFixture {
     assertEquals(List.of(), heard);
     Replies.write(entries, false, 100, Unpooled.buffer());
     assertEquals(List.of("UNKNOWN"), heard);
+  }
+
+  public record Rung() {}
+
+  public static final class Bell implements Serials {
+    public Bell(Store store, Events<Rung> events) {}
+
+    @Override
+    public long last(String key) {
+      return 0;
+    }
+  }
+
+  /** Redis has none without, and Lettuce then takes the next entry's id for a field. */
+  @Test
+  void everyEntryHasAField() {
+    StoredEvent rung = new StoredEvent("ann", new Cursor(1, 1), new byte[Integer.BYTES]);
+    EventType type = EventType.of(Services.bind(Bell.class).description());
+    ByteBuf out = Unpooled.buffer();
+    Replies.write(new Reply.Streams(type, List.of(List.of(rung))), false, 1000, out);
+    assertTrue(out.toString(US_ASCII).endsWith("*2\r\n$5\r\nvalue\r\n$0\r\n\r\n"));
   }
 }

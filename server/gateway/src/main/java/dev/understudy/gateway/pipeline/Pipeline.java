@@ -45,6 +45,7 @@ public final class Pipeline {
   private final ConnectionCalls calls;
   private final Xreads streams;
   private final GroupCommands groups;
+  private final InvalidWrites invalid = new InvalidWrites();
   private final long openedNanos;
 
   /** What was read beyond the limit before reading stopped. */
@@ -253,7 +254,7 @@ public final class Pipeline {
       onInvalid(command, bad, covered);
       return;
     }
-    Reply.Failure objection = catalog.objectionTo(call, command);
+    Reply.Failure objection = invalid.judge(call, catalog.objectionTo(call, command));
     if (objection != null) {
       answer(command, objection);
       return;

@@ -55,6 +55,7 @@ final class ServiceCommands {
   final SchemaNews news;
 
   private final Client client;
+  private final InternalMethods internal = new InternalMethods();
   private final WriteDefaults defaults;
   private final Map<String, Signature> methods = new LinkedHashMap<>();
   private Schema schema;
@@ -69,6 +70,7 @@ final class ServiceCommands {
   /** Takes the schema as the client last heard it. */
   private void load() {
     schema = Schema.decode(client.schema());
+    internal.onSchema(schema, client.clusterMillis());
     for (Signature method : schema.methods()) {
       methods.put(commandName(method), method);
     }
@@ -213,10 +215,6 @@ final class ServiceCommands {
       // With a dot it may be of a service that has been added since.
       throw name.contains(".") ? new UnknownPart(text) : new IllegalArgumentException(text);
     }
-    String barred = schema.objectionToCallers(method);
-    if (barred != null) {
-      throw new IllegalArgumentException(barred);
-    }
     return method;
   }
 
@@ -244,10 +242,16 @@ final class ServiceCommands {
         method, method.key(encoded), encoded, isRemembered ? id : null, after, trace);
   }
 
-  /** The error for a write that leaves its id or its order unsaid. */
+  /** The error for a write that is internal, or leaves its id or its order unsaid. */
   Reply.@Nullable Failure objectionTo(Invocation call, Command command) {
     if (!call.method().write()) {
       return null;
+    }
+    String barred = schema.objectionToCallers(call.method());
+    if (barred != null) {
+      return internal.mayHaveRun(call.method(), call.id())
+          ? new Reply.Failure("UNKNOWN", barred + ". An earlier copy of this command may have run")
+          : Reply.Failure.usage(barred);
     } else if (call.id() == null) {
       return defaults.idNone() || startsWithId(command) ? null : usage(NEEDS_ID, call);
     }
@@ -265,7 +269,7 @@ final class ServiceCommands {
     // The cluster's own ids are ahead on purpose after its clocks have been put back.
     if (aheadMillis > MOST_AHEAD_MILLIS && !text.equals(id.toString())) {
       throw new IllegalArgumentException(
-          "the id is dated %d s ahead of the cluster's time: set the clock of its maker"
+          "the id is dated %d s ahead of the cluster's time: set the clock of its maker, or use one that gives several ids the same millisecond"
               .formatted(aheadMillis / 1000));
     }
     return id;
