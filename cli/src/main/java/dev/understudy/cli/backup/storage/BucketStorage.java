@@ -95,7 +95,9 @@ public final class BucketStorage implements Storage {
     Set<String> kept =
         list == null
             ? Set.of()
-            : Json.parse(bucket + "/" + KEPT, pieces.open(list.pieces(), 0).readAllBytes(), Kept.class).versions;
+            : Json.parse(
+                    bucket + "/" + KEPT, pieces.open(list.pieces(), 0).readAllBytes(), Kept.class)
+                .versions;
     files.clear();
     archives.clear();
     unlisted.clear();

@@ -10,7 +10,6 @@ import dev.understudy.service.consumers.GroupCommand;
 import dev.understudy.service.consumers.GroupCommand.Describe;
 import dev.understudy.service.consumers.GroupSettings;
 import java.util.PrimitiveIterator;
-import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -107,11 +106,12 @@ public final class GroupAdmin {
     } else if (atHome.settings() != null) {
       then.accept(atHome.generation());
     } else {
-      LongAccumulator latest = new LongAccumulator(Math::max, atHome.generation());
+      long[] latest = {atHome.generation()};
       inOthers(
           new Describe(group),
-          body -> latest.accumulate(Describe.Answer.CODEC.fromBytes(body).generation()),
-          () -> then.accept(latest.get()),
+          body ->
+              latest[0] = Math.max(latest[0], Describe.Answer.CODEC.fromBytes(body).generation()),
+          () -> then.accept(latest[0]),
           failed);
     }
   }
