@@ -112,7 +112,7 @@ final class CheckServiceCommand implements Callable<Integer> {
               cluster.shape().managerAddresses(),
               security,
               Partitions.USUAL_PATIENCE)) {
-        if (partitions.featureLevel < Levels.THIRD
+        if (partitions.featureLevel < Levels.FOURTH
             || !partitions.schema.lineage().isCurrent(versionOf(service))) {
           System.err.println(check(partitions, service));
         }

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class CheckServiceTest {
   private static final String SOUND = "this.sum = sum;";
   private static final String CAPPING = "this.sum = Math.min(sum, 100);";
+  private static final String WHOLE_STATE = "@Migrates(wholeState = true)";
   private static final String ANN = "would drop the writes to the key \"ann\"";
 
   @TempDir private Path scratch;
@@ -77,8 +78,9 @@ class CheckServiceTest {
     cluster.run("check-service", capping).refuses(1, "would drop the writes to " + owner);
     checkBackup(capping).refuses(1, "would drop the writes to " + owner);
     assertTrue(checkBackup(sound).exits(0).contains("all 1 stored states"));
-    cluster.run("check-service", version("@Migrates", kind, CAPPING)).exits(0);
-    checkBackup(version("@Migrates", kind, "this.sum = sum + 1;"))
+    cluster.run("check-service", version("@Migrates", kind, CAPPING)).refuses(1, WHOLE_STATE);
+    cluster.run("check-service", version(WHOLE_STATE, kind, CAPPING)).exits(0);
+    checkBackup(version(WHOLE_STATE, kind, "this.sum = sum + 1;"))
         .refuses(1, "differs once it is loaded");
   }
 
@@ -159,7 +161,7 @@ class CheckServiceTest {
   void norForAMarkedHeapServiceThatChangesEveryStateAgain() throws Exception {
     cluster.up(version("", "HeapState", SOUND)).run("call", "add", "ann", 500).exits(0);
     standby
-        .up(version("@Migrates", "HeapState", "this.sum = sum + 1;"))
+        .up(version(WHOLE_STATE, "HeapState", "this.sum = sum + 1;"))
         .run("standby", "--of", cluster.address())
         .exits(0);
 

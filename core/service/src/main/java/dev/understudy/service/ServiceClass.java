@@ -92,7 +92,7 @@ final class ServiceClass {
     this.factory = factory;
     this.state = state;
     this.stateCodec = stateCodec;
-    stateCheck = new StateCheck(stateCodec, implementation.isAnnotationPresent(Migrates.class));
+    stateCheck = new StateCheck(stateCodec, implementation.getAnnotation(Migrates.class));
     runners =
         contract.methods().stream()
             .map(each -> checked.apply(each).runBy(implementation))

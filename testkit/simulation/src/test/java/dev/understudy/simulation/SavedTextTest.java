@@ -51,7 +51,7 @@ class SavedTextTest {
     }
   }
 
-  @Migrates
+  @Migrates(wholeState = true)
   static final class Marked extends Rehashed {}
 
   static final class Queueing extends Joining {

@@ -164,7 +164,7 @@ class StateGuardsTest {
 
   static final class UnstarringKeys extends Unstarring implements KeyState<Page> {}
 
-  @Migrates
+  @Migrates("notes.stars")
   static final class MigratingKeys extends Unstarring implements KeyState<Page> {}
 
   static class TitlingKeys extends Keeping implements KeyState<Page> {

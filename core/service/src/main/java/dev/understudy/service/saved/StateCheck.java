@@ -1,26 +1,63 @@
 package dev.understudy.service.saved;
 
+import dev.understudy.api.Migrates;
 import dev.understudy.service.Service;
+import dev.understudy.service.encoding.Scalars;
 import dev.understudy.service.schema.Shape;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Judges what a service has loaded and saved. */
 public final class StateCheck {
-  public static final StateCheck NOTHING_SAVED = new StateCheck(null, false);
+  public static final StateCheck NOTHING_SAVED = new StateCheck(null, null);
 
   /** An optional value that is absent. */
   static final byte[] ABSENT = {0};
 
-  /** Whether the class is marked {@code Migrates}. */
-  public final boolean migrates;
-
   private final @Nullable StateCodec codec;
+  private final @Nullable Migrates mark;
+  private final StateLoss loss;
 
-  public StateCheck(@Nullable StateCodec codec, boolean migrates) {
+  /** Throws {@link IllegalArgumentException} if the mark names what the state does not have. */
+  public StateCheck(@Nullable StateCodec codec, @Nullable Migrates mark) {
     this.codec = codec;
-    this.migrates = migrates;
+    this.mark = mark;
+    List<String> named = mark == null ? List.of() : List.of(mark.value());
+    loss = new StateLoss(Set.copyOf(named));
+    for (String field : named) {
+      if (codec == null || !StateLoss.hasField(codec.shape(), field)) {
+        throw new IllegalArgumentException(
+            "@Migrates names %s, which is no field of the saved state"
+                .formatted(Scalars.quote(field)));
+      }
+    }
+  }
+
+  /** Whether any stored state may become any other. */
+  public boolean waivesAll() {
+    return mark != null && mark.wholeState();
+  }
+
+  /** Why that may not take the place of a stored state, or null if it may. */
+  public @Nullable String objectionToChange(byte[] stored, byte[] result) {
+    String differing = waivesAll() ? null : differingField(stored, result);
+    if (differing == null || codec == null) {
+      return null;
+    }
+    String lost = loss.pathIn(codec.shape(), stored, result);
+    if (lost != null) {
+      return "load and save lose stored values of %s, or change them. If that is meant, mark the class @Migrates(%s)"
+          .formatted(
+              StateDifference.nameOf(lost),
+              lost.equals(StateDifference.HERE) ? "wholeState = true" : '"' + lost + '"');
+    }
+    return mark != null
+        ? null
+        : "load and save add to the stored values of %s, or change their order. If that is meant, mark the class @Migrates"
+            .formatted(differing);
   }
 
   /**

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class StateDifference {
   /** The path to a value that is itself the one that differs. */
-  private static final String HERE = "";
+  static final String HERE = "";
 
   private StateDifference() {}
 
@@ -27,7 +27,10 @@ final class StateDifference {
     if (Arrays.equals(given, result)) {
       return null;
     }
-    String path = pathIn(shape, new Decoder(given), new Decoder(result));
+    return nameOf(pathIn(shape, new Decoder(given), new Decoder(result)));
+  }
+
+  static @Nullable String nameOf(@Nullable String path) {
     return HERE.equals(path) ? "the state" : path;
   }
 

@@ -46,7 +46,7 @@ public class ReloadingServiceTest {
       }
       class Base implements Counts { public int count(String key) { return key.isEmpty() ? 0 : Words.count; } }
       class Stored extends Base { Stored(Store store) {} }
-      @Migrates class OnHeap extends Base implements HeapState<Long> {
+      @Migrates(wholeState = true) class OnHeap extends Base implements HeapState<Long> {
         public Long save() { return 0L; }
         public void load(Long state) {}
       }
@@ -145,6 +145,6 @@ public class ReloadingServiceTest {
     StateCheck check = host("OnHeap").service.open(UNUSED).check();
 
     assertEquals("the state", check.differingField(new byte[] {2}, new byte[] {0}));
-    assertTrue(check.migrates);
+    assertTrue(check.waivesAll());
   }
 }

@@ -4,16 +4,16 @@ import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
 import dev.understudy.service.encoding.TaggedValue;
 import dev.understudy.service.rows.ServiceStore;
+import dev.understudy.service.saved.StateCheck;
 import dev.understudy.state.rows.GroupTable;
 import dev.understudy.state.rows.GuardedStore;
 import dev.understudy.state.work.Invocation;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Passes a state from one instance to the next, under one rule: a new instance that has loaded a
- * state must save that state. It holds for what a write leaves, and unless the class is marked
- * {@code Migrates}, for what the write finds in the rows.
+ * state must save that state. It holds for what a write leaves, and for what it finds in the rows
+ * as far as {@code Migrates} does not waive it.
  *
  * <p>Going on only with what has been loaded makes every write a rehearsal of a failover. A save
  * may change its instance, so one that has saved is never used again.
@@ -66,16 +66,19 @@ public final class Saving {
 
   /** The rule for a state from the rows. It uses up a new instance. */
   static void requireStoredIsKept(byte[] stored, StateMachine fresh) {
-    String field;
+    StateCheck check = fresh.check();
+    if (check.waivesAll()) {
+      return;
+    }
+    String objection;
     try {
-      field = fresh.check().migrates ? null : changedField(stored, fresh);
+      fresh.loadState(stored);
+      objection = check.objectionToChange(stored, fresh.saveState());
     } catch (Exception thrown) {
       throw new UnreadableState(thrown);
     }
-    if (field != null) {
-      throw new UnreadableState(
-          "load and save lose stored values of %s, or change them or their order. If that is meant, mark the class @Migrates"
-              .formatted(field));
+    if (objection != null) {
+      throw new UnreadableState(objection);
     }
   }
 
@@ -83,7 +86,8 @@ public final class Saving {
   static void requireWrittenIsKept(byte[] written, StateMachine fresh) {
     String field;
     try {
-      field = changedField(written, fresh);
+      fresh.loadState(written);
+      field = fresh.check().differingField(written, fresh.saveState());
     } catch (Exception thrown) {
       throw new Failed("left a state that cannot be loaded and saved again", thrown);
     }
@@ -93,11 +97,6 @@ public final class Saving {
                   + " load does not take all that save gives, or save adds something of its own")
               .formatted(field));
     }
-  }
-
-  private static @Nullable String changedField(byte[] state, StateMachine fresh) {
-    fresh.loadState(state);
-    return fresh.check().differingField(state, fresh.saveState());
   }
 
   static void requireFormat(int found, int known) {
