@@ -27,6 +27,17 @@ public interface ClassReloads {
     return false;
   }
 
+  /** This thread begins a call in those classes. It must end with {@link #tryEnd}. */
+  default void onBegun(int generation) {}
+
+  /**
+   * Returns whether what the call has found may be kept. That can take a moment, while another call
+   * may be about to retire the classes.
+   */
+  default boolean tryEnd(int generation) {
+    return !isRetired(generation);
+  }
+
   /** Comes before the work's code is ended, or as soon as the JVM has ended it. */
   default void onStopped(int generation, Work work) {}
 

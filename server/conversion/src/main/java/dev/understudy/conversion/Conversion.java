@@ -166,8 +166,8 @@ final class Conversion {
     }
 
     @Override
-    protected boolean isInRetiredClasses() {
-      return reloads.isRetired(generation);
+    protected boolean tryEnd() {
+      return !reloads.isRetired(generation);
     }
 
     @Override

@@ -18,7 +18,8 @@ public final class ClassGenerations implements ClassReloads, LeashedLoader.Watch
   /** Those of the present generation. */
   private final List<LeashedLoader> loaders = new ArrayList<>();
 
-  private boolean hasChangeableFields;
+  private final Overflows overflows = new Overflows();
+  private volatile boolean hasChangeableFields;
 
   /** What was stopped in this generation while it had nothing that a call could change. */
   private @Nullable Work forgiven;
@@ -46,6 +47,18 @@ public final class ClassGenerations implements ClassReloads, LeashedLoader.Watch
   @Override
   public boolean isRetired(int asked) {
     return asked != generation || reasonToExit != null;
+  }
+
+  @Override
+  public void onBegun(int begunIn) {
+    overflows.onBegun(begunIn);
+  }
+
+  @Override
+  public boolean tryEnd(int begunIn) {
+    overflows.onEnded();
+    return (!hasChangeableFields || overflows.awaitOthers(begunIn, () -> isRetired(begunIn)))
+        && !isRetired(begunIn);
   }
 
   @Override

@@ -202,6 +202,9 @@ public final class LeashedLoader extends URLClassLoader {
       // A call that was stopped for this time would leave the next one to load them all again.
       Leash.enterInitialiser();
       try {
+        for (Class<?> needed : OverflowMarks.NEEDED) {
+          Class.forName(needed.getName(), true, this);
+        }
         byte[] leashed = leashIfItFits(plain);
         new ClassReader(plain).accept(new Outline(name), ClassReader.SKIP_CODE);
         return defineClass(name, leashed, 0, leashed.length);
@@ -235,10 +238,14 @@ public final class LeashedLoader extends URLClassLoader {
               @Nullable String signature,
               String @Nullable [] exceptions) {
             MethodVisitor next = super.visitMethod(access, name, descriptor, signature, exceptions);
-            return new Checks(name.equals("<clinit>") ? new Initialiser(next, hasFrames) : next);
+            return new Checks(
+                new OverflowMarks(
+                    name.equals("<clinit>") ? new Initialiser(next, hasFrames) : next,
+                    (access & Opcodes.ACC_SYNCHRONIZED) != 0,
+                    hasFrames));
           }
         },
-        0);
+        ClassReader.EXPAND_FRAMES);
     return writer.toByteArray();
   }
 
@@ -331,7 +338,7 @@ public final class LeashedLoader extends URLClassLoader {
       super.visitTryCatchBlock(start, handler, handler, null);
       super.visitLabel(handler);
       if (hasFrames) {
-        super.visitFrame(Opcodes.F_FULL, 0, null, 1, new Object[] {"java/lang/Throwable"});
+        super.visitFrame(Opcodes.F_NEW, 0, new Object[0], 1, new Object[] {"java/lang/Throwable"});
       }
       tell("leaveInitialiser");
       super.visitInsn(Opcodes.DUP);

@@ -100,7 +100,7 @@ abstract class RowCall extends Invocation implements CallScope.Call {
     thread = CallingThread.identity();
     CallScope scope = CallScope.enter(this);
     try {
-      if (isInRetiredClasses()) {
+      if (instance.isRetired()) {
         throw new Retired();
       }
       perform();
@@ -158,8 +158,13 @@ abstract class RowCall extends Invocation implements CallScope.Call {
   }
 
   @Override
-  protected final boolean isInRetiredClasses() {
-    return instance.isRetired();
+  protected final void onBegun() {
+    runner.shared.reloads.onBegun(instance.generation);
+  }
+
+  @Override
+  protected final boolean tryEnd() {
+    return runner.shared.reloads.tryEnd(instance.generation);
   }
 
   @Override

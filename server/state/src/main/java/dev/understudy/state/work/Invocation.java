@@ -122,9 +122,12 @@ public abstract class Invocation {
     return false;
   }
 
-  /** Whether a stop has retired the classes in which it runs. */
-  protected boolean isInRetiredClasses() {
-    return false;
+  /** Comes on its thread, just before its code. */
+  protected void onBegun() {}
+
+  /** Comes after it, and after any {@link #onStopped}. False if a stop has retired its classes. */
+  protected boolean tryEnd() {
+    return true;
   }
 
   /** Whether its classes replace retired ones. It is then not dropped for what they cost. */
@@ -176,6 +179,7 @@ public abstract class Invocation {
 
   final void run() {
     Throwable thrown = null;
+    onBegun();
     try {
       body();
     } catch (Throwable any) {
@@ -183,7 +187,8 @@ public abstract class Invocation {
     }
     if (thrown instanceof VirtualMachineError) {
       onStopped();
-    } else if (isInRetiredClasses()) {
+    }
+    if (!tryEnd() && !(thrown instanceof VirtualMachineError)) {
       thrown = new Retired();
     }
     if (thrown != null && failure == null) {

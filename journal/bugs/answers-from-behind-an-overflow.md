@@ -1,0 +1,20 @@
+# Calls answered from static fields that an overflow had left half changed
+
+**Found by** reading, and shown by a tester of release 0.7: `leads/call-answers-from-statics-that-an-overflow-left-half-changed`. A third to a half of the reads saw the broken counters.
+
+**Cause.** The classes were retired when the JVM's error left the call. Its lock had been free since the error passed it, and the waiting readers were quicker.
+
+**Fix.** The rewriter gives each `finally`, each `catch (Throwable)` and each synchronized method a handler that stores the error in one static field and throws it on. That needs no stack. While the field is set, a call that ends waits for the calls that were running, for up to 250 ms, and is sent back if they retire the classes or take longer.
+
+| Option | Why not |
+|---|---|
+| Retire in the handler | It needs a call. The usual case is a lock in the deepest frame, where there is no room. |
+| The first call that sees the mark retires the classes | A service that catches its own overflow would be sent back for ever, and an innocent method be blamed. |
+| Count the depth, and stop the call before the JVM does | It costs every method, and misses a recursion within the JDK, as of a pattern. |
+| Test the error's type within the existing handler | A synchronized block's handler covers itself, and the quick compiler refuses such a method if that can throw. This one is from reading, and was not tried. |
+
+**Cost.** Two ordered stores and a thread-local look-up for each call.
+
+**What is left.** A lock that the JDK takes for the service, as in `ConcurrentHashMap.compute`, is released without a mark. Classes in `lib/` are not rewritten.
+
+**Test.** `OverflowTest`.
