@@ -515,6 +515,10 @@ public final class RequestIds {
         table[at] = ClientRecord.trim(record);
       }
     }
+    // A look-up stops at the holes that are left until then.
+    if (clients != clientsBefore) {
+      rehash();
+    }
     if (apart != null) {
       apart.removeIf(this::isForgotten);
       weight += apart.bytes();
@@ -523,9 +527,6 @@ public final class RequestIds {
     horizonMillis = Math.max(horizonMillis, latestEvicted);
     if (times != null) {
       times.onForgotten(latestEvicted);
-    }
-    if (clients != clientsBefore) {
-      rehash();
     }
   }
 

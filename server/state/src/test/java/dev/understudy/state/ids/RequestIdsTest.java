@@ -76,6 +76,26 @@ class RequestIdsTest {
   }
 
   @Test
+  void aSweepOfOldClientsKeepsTheHugeResultsOfFreshOnes() {
+    Random random = new Random(1);
+    for (int old = 0; old < 1000; old++) {
+      offer(write(random.nextLong(), 1, wall, 0));
+    }
+    pass(WINDOW * 3 / 4, WINDOW * 3 / 4);
+    List<Write> fresh = random.longs(20).mapToObj(client -> write(client, 1, wall, 0)).toList();
+    for (Write write : fresh) {
+      assertEquals(Verdict.NEW, ids.check(write, wall));
+      ids.remember(write, wall, new byte[512 << 10]);
+    }
+    Write old = write(new Random(1).nextLong(), 1, 100 * HOUR, 0);
+    while (ids.check(old, wall) == Verdict.REPEATED) {
+      pass(1000, 1000);
+    }
+
+    fresh.forEach(write -> assertEquals(Verdict.REPEATED, ids.check(write, wall)));
+  }
+
+  @Test
   void idsFromTheFutureNeitherLockOthersOutNorFillMemory() {
     int refused = 0;
     for (long client = 1; client <= 200_000; client++) {
