@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,6 +16,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(180)
 class OwnKeysTest {
   @TempDir private Path scratch;
+
+  @Test
+  void anOperatorWithoutAClientsPairCallsWithItsOwn() throws Exception {
+    Path keys = scratch.resolve("keys");
+    Keys.generate(keys, List.of("127.0.0.1"), Duration.ofDays(9), 2, 1);
+    Files.delete(keys.resolve("client.pem"));
+    Files.writeString(keys.resolve("operator.pem"), "");
+
+    Run.start(
+            scratch,
+            "call",
+            "--cluster=127.0.0.1:" + FreePorts.firstOf(1),
+            "--tls=" + keys,
+            "unread",
+            "ann")
+        .refuses(2, "operator.pem holds no certificate");
+  }
 
   /** Its own pair is spoilt, so the refusal shows which one it took. */
   @ParameterizedTest

@@ -4,6 +4,7 @@ import dev.understudy.env.Identity;
 import dev.understudy.env.Rights;
 import dev.understudy.runtime.Security;
 import dev.understudy.runtime.Tls;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +24,12 @@ public final class SecurityOptions {
 
   /** Loads the keys of a role, if TLS is on. */
   public Security security(Rights role) {
-    return security(Identity.any(role));
+    boolean usesOperators = role == Rights.CLIENT && !hasPair("client") && hasPair("operator");
+    return security(Identity.any(usesOperators ? Rights.OPERATOR : role));
+  }
+
+  private boolean hasPair(String name) {
+    return keys != null && Files.exists(keys.resolve(name + ".pem"));
   }
 
   /** Loads the keys of one node or manager, if TLS is on. */
