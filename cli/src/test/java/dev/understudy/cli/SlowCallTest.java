@@ -314,7 +314,7 @@ class SlowCallTest {
     rig.commit(1, rig.run(1, "add").join()).join();
     NeverLoaded.BEGUN.drainPermits();
     rig.enabledVersion = 2;
-    Entry upgrade = new Entry(1, 2, 0, 0, SystemCommand.writeOf(0, new Upgrade().encode()));
+    Entry upgrade = new Entry(1, 2, 0, 0, SystemCommand.writeOf(0, 0, new Upgrade().encode()));
     rig.env.execute(() -> rig.partitions.get(0).run(upgrade, upgraded::complete));
     NeverLoaded.BEGUN.acquireUninterruptibly();
     return alarm;

@@ -35,7 +35,7 @@ class LongRestoreTest {
             index,
             HandmadeArchive.BEGAN,
             0,
-            SystemCommand.writeOf(0, new ResumeTimers().encode()))
+            SystemCommand.writeOf(0, 0, new ResumeTimers().encode()))
         .withEffect(changes.toEffect(new byte[0]));
   }
 

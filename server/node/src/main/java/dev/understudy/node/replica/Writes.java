@@ -321,7 +321,9 @@ public final class Writes {
   /** Logs an encoded {@link SystemCommand} if it {@link #canRun}, and returns its index. */
   public long runSystem(byte[] command) {
     openIfItCan();
-    run(SystemCommand.writeOf(led.number, command), onCompleted);
+    run(
+        SystemCommand.writeOf(led.node.parts.switchboard().cluster(), led.number, command),
+        onCompleted);
     return lastNumberedIndex;
   }
 

@@ -88,11 +88,13 @@ public sealed interface SystemCommand
   }
 
   /**
-   * The write with which a primary logs an encoded command of its own accord. The partition stands
-   * for the client, so that each has other random numbers.
+   * The write with which a primary logs an encoded command of its own accord. The partition and the
+   * cluster stand for its id, so that each has other random numbers: a restored cluster's terms and
+   * indexes begin anew.
    */
-  static Write writeOf(int partition, byte[] command) {
-    return new Write(partition, 0, 0, 0, command);
+  static Write writeOf(long cluster, int partition, byte[] command) {
+    long sequence = cluster & Long.MAX_VALUE;
+    return new Write(partition, sequence, 0, sequence, command);
   }
 
   static boolean isIn(Write write) {

@@ -48,7 +48,7 @@ class RestoringTest {
     RestoreStep step =
         new RestoreStep(
             1, 0, false, new byte[0], List.of(new RestoreStep.Run(group, List.of(row))));
-    Write write = SystemCommand.writeOf(0, step.encode());
+    Write write = SystemCommand.writeOf(0, 0, step.encode());
     machine.apply(new Entry(1, 1, 0, 0, write).withEffect(Restoring.run(machine, step, write)));
     return rows;
   }
