@@ -325,7 +325,8 @@ class LossyLoadTest {
   void norDoesOneThatMeansNoHarmAndItsStateCanStillBeRead(Class<?> version) {
     String answers = afterUpgrade(Plain.class, version, "pear", "fig", "peach");
 
-    assertTrue(answers.contains("mark the class @Migrates; it changed nothing"), answers);
+    String mark = version == NeverNotingLess.class ? "@Migrates(\"notedMillis\")" : "@Migrates";
+    assertTrue(answers.contains("mark the class " + mark + "; it changed nothing"), answers);
     String ofItsLoad = version == AddingAJob.class ? ", z" : "";
     assertTrue(answers.endsWith(" [fig, peach, pear" + ofItsLoad + "]"), answers);
   }

@@ -178,7 +178,7 @@ class StateGuardsTest {
     }
   }
 
-  @Migrates
+  @Migrates("savedMillis")
   static final class MarkedTitlingKeys extends TitlingKeys {}
 
   @Migrates

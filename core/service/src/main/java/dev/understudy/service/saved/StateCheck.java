@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Judges what a service has loaded and saved. */
 public final class StateCheck {
-  public static final StateCheck NOTHING_SAVED = new StateCheck(null, null);
-
   /** An optional value that is absent. */
   static final byte[] ABSENT = {0};
+
+  public static final StateCheck NOTHING_SAVED = new StateCheck(null, null);
 
   private final @Nullable StateCodec codec;
   private final @Nullable Migrates mark;
@@ -48,16 +48,15 @@ public final class StateCheck {
       return null;
     }
     String lost = loss.pathIn(codec.shape(), stored, result);
-    if (lost != null) {
-      return "load and save lose stored values of %s, or change them. If that is meant, mark the class @Migrates(%s)"
-          .formatted(
-              StateDifference.nameOf(lost),
-              lost.equals(StateDifference.HERE) ? "wholeState = true" : '"' + lost + '"');
+    if (lost == null && mark != null) {
+      return null;
     }
-    return mark != null
-        ? null
-        : "load and save add to the stored values of %s, or change their order. If that is meant, mark the class @Migrates"
-            .formatted(differing);
+    String waiver =
+        lost == null
+            ? ""
+            : lost.equals(StateDifference.HERE) ? "(wholeState = true)" : "(\"" + lost + "\")";
+    return "load and save lose stored values of %s, or change them or their order. If that is meant, mark the class @Migrates%s"
+        .formatted(lost == null ? differing : StateDifference.nameOf(lost), waiver);
   }
 
   /**
