@@ -68,6 +68,23 @@ class ImportTest {
       }
       """;
 
+  private static final String DIARY =
+      """
+      import dev.understudy.api.*;
+      interface Diary { @Write String note(@Key String user, String text); }
+      public class Impl implements Diary, KeyState<String> {
+        private final Eraser eraser;
+        private String all = "";
+        public Impl(Eraser eraser) { this.eraser = eraser; }
+        public String note(String user, String text) {
+          if (text.equals("erase")) eraser.eraseKey();
+          return all += text + ";";
+        }
+        public String save() { return all; }
+        public void load(String state) { all = state; }
+      }
+      """;
+
   private static final Import.Wishes NO_WISHES = new Import.Wishes(false, false, false);
 
   @TempDir private Path scratch;
@@ -194,6 +211,29 @@ class ImportTest {
         "--classpath",
         Run.compile(scratch, ORDERS.replace("isEmpty()", "size() > 9")));
     cluster.run("import", "--json", path).refuses(1, "\"applied\":1,\"earlier\":0,\"failed\":1");
+  }
+
+  @Test
+  void aLineIsOlderThanAnErasureUnlessALineBeforeItHasErased() throws Exception {
+    cluster.up("--service=Impl", "--classpath", Run.compile(scratch, DIARY));
+    String line = "{\"method\": \"note\", \"args\": [\"%s\", \"%s\"]}";
+    Path path =
+        file(
+            "lines",
+            line.formatted("ann", "old"),
+            line.formatted("bob", "old"),
+            line.formatted("bob", "erase"),
+            line.formatted("bob", "new"));
+    try (Partitions partitions = operator()) {
+      assertTrue(new Import(partitions, List.of(path), NO_WISHES).tryBegin());
+    }
+    cluster.run("erase", "ann", "--yes").exits(0);
+    cluster.run("import", path).refuses(1, "has been erased");
+    cluster.run("import", "--retry-failed", path).refuses(1, path + ":1: ");
+    assertEquals("\"new;;\"", cluster.run("call", "note", "bob", "").exits(0));
+
+    cluster.run("import", file("later", line.formatted("ann", "new"))).exits(0);
+    assertEquals("\"new;;\"", cluster.run("call", "note", "ann", "").exits(0));
   }
 
   @Test

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param client with the sequence, the erasing write's id
  * @param followerClient with its sequence, the id of the last write that was ordered behind that
  * @param setbacks how many steps back of the time the partition had seen before it
+ * @param lineMillis the date of the imported line that has erased, or 0
  */
 public record Erasure(
     long count,
@@ -26,8 +27,9 @@ public record Erasure(
     long sequence,
     long followerClient,
     long followerSequence,
-    int setbacks) {
-  private static final Erasure NEVER = new Erasure(0, Long.MIN_VALUE, 0, 0, 0, 0, 0);
+    int setbacks,
+    long lineMillis) {
+  private static final Erasure NEVER = new Erasure(0, Long.MIN_VALUE, 0, 0, 0, 0, 0, 0);
   private static final Codec<Erasure> CODEC = Records.growing(Erasure.class);
 
   /** Takes the key in UTF-8. */
@@ -36,11 +38,18 @@ public record Erasure(
     return row == null ? NEVER : CODEC.fromBytes(row);
   }
 
-  Erasure next(long fenceMillis, @Nullable Write by, int setbacksSeen) {
+  Erasure next(long fenceMillis, @Nullable Write by, long byLineMillis, int setbacksSeen) {
     long nextClient = by == null ? 0 : by.client();
     long nextSequence = by == null ? Long.MAX_VALUE : by.sequence();
     return new Erasure(
-        count + 1, fenceMillis, nextClient, nextSequence, nextClient, nextSequence, setbacksSeen);
+        count + 1,
+        fenceMillis,
+        nextClient,
+        nextSequence,
+        nextClient,
+        nextSequence,
+        setbacksSeen,
+        byLineMillis);
   }
 
   /** Whether its caller has ordered that write behind it, which takes no clock to tell. */
@@ -54,9 +63,15 @@ public record Erasure(
             && after.sequence() == followerSequence);
   }
 
+  /** The same for an imported line with that date, which stands behind one that has erased. */
+  public boolean isFollowedByLine(long madeMillis) {
+    return lineMillis != 0 && madeMillis >= lineMillis;
+  }
+
   /** Lets the next write follow that one. */
   public Erasure followedBy(Write write) {
-    return new Erasure(count, millis, client, sequence, write.client(), write.sequence(), setbacks);
+    return new Erasure(
+        count, millis, client, sequence, write.client(), write.sequence(), setbacks, lineMillis);
   }
 
   public void saveIn(SystemRows store, byte[] key) {

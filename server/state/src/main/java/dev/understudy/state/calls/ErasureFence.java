@@ -46,12 +46,14 @@ final class ErasureFence {
     return DROPPED.clone();
   }
 
-  /** Whether the call must not run, if it was made at that time. */
-  boolean bars(long madeMillis) {
-    return !namesThatBar(madeMillis).isEmpty();
+  /** Whether the call, which is an imported line, must not run. */
+  boolean barsLine() {
+    long madeMillis = request.lineMillis();
+    return !namesThatBar(madeMillis).stream()
+        .allMatch(name -> Erasure.of(store, name).isFollowedByLine(madeMillis));
   }
 
-  /** The same for a caller's write. If that may run, this changes rows, which must be kept. */
+  /** Whether a caller's write may run. If so, this changes rows, which must be kept. */
   boolean tryPass() {
     Write write = request.write();
     Effect logged = request.entry().effect();

@@ -117,8 +117,16 @@ final class Instance {
     if (handler != null && schema().unknownIn(request.bytes()) != null) {
       throw new VersionGap("is not known to this version of the service");
     }
+    boolean runs = handler == null || handler.claim(store, this);
+    if (runs
+        && request.lineMillis() != 0
+        && request.lineMillis() < fences(store).latestMillis()
+        && fenceOf(request, store).barsLine()) {
+      throw new Invocation.Breach(
+          "was not run, since its key has been erased since its import began");
+    }
     byte[] result =
-        handler != null && !handler.claim(store, this)
+        !runs
             ? new byte[0]
             : target.write(
                 request.bytes(),
@@ -313,7 +321,7 @@ final class Instance {
           schema().addedServices().stream().noneMatch(shared.host.events()::isEnabled);
       byte[] noted = isAlone ? key() : ErasureFence.nameOf(name, key());
       Write by = request.handler() == null ? request.write() : null;
-      Fences.raise(store, noted, by, request.entry().wallMillis());
+      Fences.raise(store, noted, by, request.lineMillis(), request.entry().wallMillis());
       fences = null;
       call().hasErased = true;
     }

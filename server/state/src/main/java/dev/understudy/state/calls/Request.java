@@ -5,6 +5,7 @@ import dev.understudy.protocol.Write;
 import dev.understudy.service.events.EventQuery;
 import dev.understudy.state.Growth;
 import dev.understudy.state.machine.MirrorStep;
+import dev.understudy.state.machine.RunLine;
 import dev.understudy.state.machine.SystemCommand;
 import java.util.Arrays;
 import java.util.Objects;
@@ -62,6 +63,13 @@ public record Request(
 
   public boolean isWrite() {
     return draft != null;
+  }
+
+  /** When it counts as made, if it is an imported line that has a date. Otherwise 0. */
+  long lineMillis() {
+    return handler instanceof JobCallHandler job && job.command() instanceof RunLine line
+        ? line.madeMillis()
+        : 0;
   }
 
   boolean isLater() {

@@ -76,7 +76,8 @@ public final class Survey {
       while (soFar.get(first).lastLine() < line) {
         first++;
       }
-      return soFar.get(first).notedMillis();
+      // A part of release 0.7 has no date, and is older than any erasure that may have come since.
+      return Math.max(1, soFar.get(first).notedMillis());
     }
   }
 

@@ -2,6 +2,7 @@ package dev.understudy.state.machine;
 
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.wire.Codec;
+import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Records;
 import dev.understudy.service.rows.SystemRows;
 import java.nio.ByteBuffer;
@@ -10,7 +11,8 @@ import java.util.List;
 
 /** Reads the names of all jobs that have had a {@link RunLine} in the partition. */
 public record ListLineJobs() implements SystemCommand {
-  public static final Codec<List<Long>> ANSWER = Records.listOf(Records.codec(Long.class));
+  public static final Codec<List<Long>> ANSWER =
+      Records.listOf(Codec.of((job, out) -> out.putLong(job), Decoder::getLong));
 
   /** As bytes, it comes after every line's number. */
   private static final long BEYOND_LINES = -1;

@@ -11,13 +11,10 @@ import java.nio.ByteBuffer;
  * is empty.
  *
  * @param previous the number of the partition's line before it, or 0
- * @param madeMillis when the line counts as made, or {@link #UNDATED}
+ * @param madeMillis when the line counts as made. It is 0 from release 0.7, which sends none.
  */
 public record RunLine(long job, long previous, long number, byte[] call, long madeMillis)
     implements SystemCommand {
-  /** Release 0.7 sends and logs no time. */
-  public static final long UNDATED = Long.MAX_VALUE;
-
   static final Codec<RunLine> CODEC =
       Codec.of(
           (line, out) -> {
@@ -30,7 +27,7 @@ public record RunLine(long job, long previous, long number, byte[] call, long ma
                   in.getSigned(),
                   in.getSigned(),
                   in.getBytes(),
-                  in.remaining() > 0 ? in.getSigned() : UNDATED));
+                  in.remaining() > 0 ? in.getSigned() : 0));
 
   @Override
   public boolean claim(KeyedStore store) {
