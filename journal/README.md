@@ -201,7 +201,7 @@ One file for each design decision: the problem, the options tried with their num
 - [Runs of the audit and of the planted bugs](audit-runs.md)
 - [Exploring restores and switches](exploring-restores-and-switches.md)
 - [An independent check of 00cb3743](independent-check.md)
-- [An independent check of release 0.7](independent-check-of-0.7.md)
+- [An independent check of the build after release 0.7](independent-check-of-0.7.md)
 - [Excuses cover only what earned them](narrow-excuses.md)
 - [Which bugs of `recover` exploration finds](planted-bugs-of-recover.md)
 - [Racks and zones on real processes](racks-and-zones-recorded.md)

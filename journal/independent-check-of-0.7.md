@@ -1,4 +1,4 @@
-# An independent check of release 0.7
+# An independent check of the build after release 0.7
 
 A model that wrote none of the product used its new features by the manual, and then held records of real clients under faults against the promises. Everything shared one machine with four to six times too much work, so no wait here measures a failover.
 
