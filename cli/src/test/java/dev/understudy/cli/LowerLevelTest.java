@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.understudy.cli.backup.Partitions;
 import dev.understudy.cli.backup.Restorer;
 import dev.understudy.cli.backup.SavedBackup;
@@ -52,6 +54,9 @@ class LowerLevelTest {
       source.run("call", "append", "ann", "hi").exits(0);
       source.run("erase", "ann", "--yes").exits(0);
       source.run("backup", "--to", scratch.resolve("backup")).exits(0);
+      JsonNode manifest =
+          new ObjectMapper().readTree(scratch.resolve("backup/backup.json").toFile());
+      assertTrue(manifest.get("format").asInt() > 5, "release 0.7 would restore it unchecked");
       try (Partitions lower = reachAtSecondLevel(target.up());
           Partitions higher = reach(source);
           SavedBackup backup = new SavedBackup(scratch.resolve("backup"))) {

@@ -2,6 +2,7 @@ package dev.understudy.cli.backup;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.understudy.env.Environment;
 import dev.understudy.process.support.Json;
 import dev.understudy.state.machine.Position;
 import java.io.IOException;
@@ -28,10 +29,12 @@ record BackupManifest(
     List<Part> parts,
     List<Position> starts,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> packs) {
-  /** It also fixes how {@link Steps} cuts a file, on which a resumed restore relies. */
-  private static final int FORMAT = 4;
-
-  private static final int FORMAT_WITH_PACKS = 5;
+  /**
+   * It rises with each feature level, since an earlier release's restore would pass on rows whose
+   * level it does not know. It also fixes how {@link Steps} cuts a file, on which a resumed restore
+   * relies.
+   */
+  private static final int FORMAT = Environment.BUILD_LEVEL + 2;
 
   BackupManifest {
     packs = Objects.requireNonNullElse(packs, List.of());
@@ -54,13 +57,9 @@ record BackupManifest(
 
   static BackupManifest parse(Path file, byte[] bytes) throws IOException {
     JsonNode format = formatOf(file, bytes);
-    if (format.asInt() > FORMAT_WITH_PACKS) {
+    if (format.asInt() > FORMAT) {
       throw new IllegalArgumentException(
-          file
-              + " has format "
-              + format
-              + ", and this build reads formats up to "
-              + FORMAT_WITH_PACKS);
+          file + " has format " + format + ", and this build reads formats up to " + FORMAT);
     }
     Sealed sealed = Json.parse(file.toString(), bytes, Sealed.class);
     if (sealed.format < 1
@@ -80,7 +79,7 @@ record BackupManifest(
   }
 
   byte[] toBytes() throws IOException {
-    return Json.pretty(new Sealed(packs.isEmpty() ? FORMAT : FORMAT_WITH_PACKS, checksum(), this));
+    return Json.pretty(new Sealed(FORMAT, checksum(), this));
   }
 
   /** Tells this backup from others, and is never 0. */

@@ -45,12 +45,18 @@ public final class SavedBackup implements AutoCloseable {
     Object identity = from.identityOf(directory.finished());
     manifest = directory.read(directory.finished());
     Closeable taken = from.tryToRead(directory.finished());
-    if (taken == null || !identity.equals(from.identityOf(directory.finished()))) {
-      throw new Failure("the backup in " + from.root() + " is just being replaced: try again");
+    lock = taken == null ? () -> {} : taken;
+    try {
+      if (taken == null || !identity.equals(from.identityOf(directory.finished()))) {
+        throw new Failure("the backup in " + from.root() + " is just being replaced: try again");
+      }
+      packs = new Packs(directory, manifest);
+      archive = manifest.archived() ? new Archive(directory, manifest, places) : null;
+    } catch (IOException | RuntimeException refused) {
+      // Or the backup that is to mend it would be kept out.
+      close();
+      throw refused;
     }
-    lock = taken;
-    packs = new Packs(directory, manifest);
-    archive = manifest.archived() ? new Archive(directory, manifest, places) : null;
   }
 
   private static void requireFinished(BackupDirectory directory) {

@@ -141,6 +141,13 @@ public final class Ledger {
         FAILURES.toBytes(new FailedLine(part.job(), line.number(), line.digest())));
   }
 
+  /** Whether a row of the imports' group is a part that is numbered among those of all files. */
+  public static boolean isOfAllFiles(byte[] key) {
+    return key.length > Long.BYTES
+        && key[0] == PART
+        && ByteBuffer.wrap(key).getLong(1) == ALL_FILES;
+  }
+
   private static byte[] keyOf(byte kind, long owner, long number) {
     return ByteBuffer.allocate(1 + 2 * Long.BYTES).put(kind).putLong(owner).putLong(number).array();
   }

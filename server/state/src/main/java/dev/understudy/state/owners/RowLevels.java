@@ -3,6 +3,7 @@ package dev.understudy.state.owners;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.consumers.GroupRows;
 import dev.understudy.service.rows.SystemGroups;
+import dev.understudy.state.imports.Ledger;
 import dev.understudy.state.mail.Marks;
 import dev.understudy.state.mail.OutboxTable;
 
@@ -26,7 +27,7 @@ public final class RowLevels {
       case RECEIVED -> Marks.areTermEnds(group, value) ? Levels.SECOND : Levels.FIRST;
       case CONSUMERS -> GroupRows.isGeneration(key) ? Levels.FOURTH : Levels.THIRD;
       case ERASED -> Levels.THIRD;
-      case IMPORTS -> Levels.THIRD;
+      case IMPORTS -> Ledger.isOfAllFiles(key) ? Levels.FOURTH : Levels.THIRD;
     };
   }
 
