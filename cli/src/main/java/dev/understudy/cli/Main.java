@@ -148,7 +148,12 @@ public final class Main {
   /** At the start, so that a machine which cannot load them says so before anything is changed. */
   private static void loadNatives(CommandLine command) {
     try {
-      Natives.load("zstd", directory -> Zstandard.load(directory.toString()));
+      Natives.load(
+          "zstd",
+          directory -> {
+            System.setProperty("ZstdTempFolder", directory.toString());
+            Zstandard.load();
+          });
     } catch (SetupException unloaded) {
       throw new CommandLine.ExecutionException(command, "", unloaded);
     }

@@ -24,8 +24,7 @@ public final class Zstandard {
   private Zstandard() {}
 
   /** Unpacks the library now. The first use would stall a loop for that, or fail hours later. */
-  public static void load(String directory) {
-    System.setProperty("ZstdTempFolder", directory);
+  public static void load() {
     Native.load();
   }
 
