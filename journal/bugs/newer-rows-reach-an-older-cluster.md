@@ -8,4 +8,4 @@
 
 **Cost.** A restore into a cluster below its build's level reads the backup once more. Release 0.7 refuses the backups that this build has written or resumed. A source of release 0.7 does not wait, so its standby may stop until it is upgraded.
 
-**Test.** `StandbyLevelTest` and `LowerLevelTest`.
+**Test.** `StandbyLevelTest`, `LowerLevelTest` and `checks/bugs/upgrades/last-release-takes-a-backup-of-level-4`.
