@@ -633,7 +633,7 @@ class StandbyClaimsTest extends RegionsStories {
       assertTrue(isOnADisk.getAsBoolean());
 
       // The minute for which it is kept, another until an idle partition's next step, and the age.
-      regions.run(ofSeconds(120));
+      regions.run(Duration.ofMinutes(2));
 
       assertFalse(isOnADisk.getAsBoolean());
     }
