@@ -314,7 +314,7 @@ public final class StandInFleet {
               .limit(8)
               .map(partition -> new PartitionLoad(partition, loop.random().nextLong(100)))
               .toList();
-      return new Managers.Vitals(false, Strain.NONE, List.of(), 0, busiest, List.of(), List.of());
+      return new Managers.Vitals(false, Strain.NONE, List.of(), 0, busiest, List.of(), List.of(), List.of());
     }
 
     @Override

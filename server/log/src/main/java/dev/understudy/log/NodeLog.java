@@ -46,6 +46,9 @@ public interface NodeLog {
    */
   void shelve(int partition, long baseIndex, long baseTerm);
 
+  /** Begins an empty shelved log at a base above 0, in place of any other. */
+  void beginShelved(int partition, long baseIndex, long baseTerm);
+
   /** The partition's shelved log, if it has one. The listener hears only of its syncs. */
   @Nullable PartitionLog shelved(int partition);
 

@@ -242,6 +242,11 @@ public final class SharedLog implements NodeLog {
   }
 
   @Override
+  public void beginShelved(int partition, long baseIndex, long baseTerm) {
+    numbered(partition | LoggedPartition.SHELF).reset(baseIndex, baseTerm);
+  }
+
+  @Override
   public @Nullable PartitionLog shelved(int partition) {
     LoggedPartition known = partitions.get(partition | LoggedPartition.SHELF);
     return known != null && known.exists() ? known : null;

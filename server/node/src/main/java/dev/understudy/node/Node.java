@@ -505,7 +505,8 @@ public final class Node {
     @Override
     public Managers.Vitals vitals() {
       return replicas == null
-          ? new Managers.Vitals(false, Strain.NONE, List.of(), 0, List.of(), List.of(), List.of())
+          ? new Managers.Vitals(
+              false, Strain.NONE, List.of(), 0, List.of(), List.of(), List.of(), List.of())
           : replicas.counters.vitals().naming(hotKeys(), replicas.host::numberOf);
     }
 

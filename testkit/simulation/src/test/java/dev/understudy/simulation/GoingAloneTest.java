@@ -27,15 +27,25 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a partition may go on with one node (rule 1). */
 class GoingAloneTest {
-  @Test
-  void readsDoNotCountTowardsTheWaitOfAWrite() {
-    try (Story story = new Story(1)) {
+  /**
+   * Where a log keeper can join, the wait counts from the failure, and nothing rests on one disk.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsDoNotCountTowardsTheWaitOfAWrite(boolean hasLogKeepers) {
+    try (Story story = hasLogKeepers ? new Story(1) : Story.withoutLogKeepers(1)) {
       story.client.append("on three disks");
       story.backups().forEach(backup -> story.stop(backup, Machine::kill));
       // The managers confirm each read so slowly that one is always waiting.
       story.managers().forEach(manager -> manager.drive().slow(ofMillis(50)));
       readFor(story, ofSeconds(12), ofMillis(10));
-      assertWaitsAndGoesOnAlone(story);
+      StoryClient.Pending write = story.client.sendAppend("alone");
+      story.run(ofMillis(7500));
+      assertEquals(hasLogKeepers, write.outcome != null, "saved");
+      assertEquals(hasLogKeepers, story.config().hasLogKeeper());
+      story.run(ofMillis(7500));
+      assertEquals(!hasLogKeepers, story.config().alone());
+      assertEquals(2L, write.result());
     }
   }
 

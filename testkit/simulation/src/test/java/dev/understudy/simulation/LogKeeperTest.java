@@ -102,6 +102,59 @@ class LogKeeperTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itFetchesWhatTheLostOneHadLogged(boolean restartsTheLastNode) {
+    try (Story story = new Story(1)) {
+      int older = leaveOneNode(story).get(0);
+      int last = story.primary();
+      turnTheLogOver(story);
+      if (restartsTheLastNode) {
+        story.stop(last, Machine::kill);
+        story.start(last);
+        story.client.append("after its restart");
+      }
+      wipe(story.cluster.node(story.logKeeper()));
+      story.client.append("beside another");
+      story.run(ofSeconds(3));
+      new StoryOperator(story).awaitAdvice("a stand-in logs their writes");
+      List<String> all = story.client.bodies();
+
+      story.wipe(last);
+      story.start(older);
+      assertEquals(all, story.client.bodies());
+    }
+  }
+
+  @Test
+  void statusSaysIfItHasNoRoomForThatAndWritesGoOn() {
+    try (Story story = new Story(1, "settings.kept_log_bytes", "256KiB")) {
+      leaveOneNode(story);
+      for (int turn = 0; turn < 2; turn++) {
+        IntStream.range(0, 14).forEach(write -> story.client.append("x".repeat(8000)));
+        Host manager = story.cluster.node(story.logKeeper());
+        manager.hold(Machine::kill);
+        story.client.append("beside another");
+        manager.release();
+        story.run(ofSeconds(6));
+      }
+      new StoryOperator(story).awaitAdvice("their log keeper lacks writes from before it joined");
+      story.client.append("all the same");
+    }
+  }
+
+  @Test
+  void aQuietPartitionsFirstWriteDoesNotWaitAnew() {
+    try (Story story = new Story(1)) {
+      story.backups().forEach(backup -> story.stop(backup, Machine::kill));
+      story.run(ofSeconds(12));
+      StoryClient.Pending write = story.client.sendAppend("long after the failure");
+      story.run(ofSeconds(3));
+      assertEquals(Outcome.OK, write.outcome);
+      assertTrue(story.config().hasLogKeeper());
+    }
+  }
+
   /** Each of the three keeps a part of the log, and one of them two parts. */
   @Test
   void theLogsOfManagersThatTookTurnsJoinUp() {
@@ -283,6 +336,20 @@ class LogKeeperTest {
 
       story.wipe(last);
       assertEquals(BOTH, story.client.bodies());
+    }
+  }
+
+  /** The log takes 10 s, which is twice as long as a try that stands still. */
+  @Test
+  void alsoIfTheyNeedLongToFetchIt() {
+    try (Story story = new Story(1, "fleet.network_mbit", 20)) {
+      List<Integer> absent = story.backups();
+      absent.forEach(backup -> story.stop(backup, Machine::kill));
+      story.client.append("beside a manager");
+      IntStream.range(0, 45).forEach(write -> story.client.append("x".repeat(550_000)));
+      returnBeyondACut(story, absent);
+      story.run(ofSeconds(30));
+      story.await(() -> !story.config().hasLogKeeper() && story.config().filling().isEmpty());
     }
   }
 
@@ -473,11 +540,15 @@ class LogKeeperTest {
   @Test
   void oneThatHasBeenRemovedIsNotNamed() {
     try (Story story = new Story(1)) {
-      int first = story.cluster.managerLeader() == 0 ? 1 : 0;
+      int older = leaveOneNode(story).get(0);
+      int first = NodeIds.managerOf(story.logKeeper());
+      story.start(older);
+      story.await(() -> story.config().nodes().stream().noneMatch(NodeIds::isLogKeeper));
       story.cluster.managers.get(first).unseated = true;
-      Objects.requireNonNull(story.cluster.managers.get(first).logKeeper).start();
       new StoryOperator(story).finish(new OperatorMessage.RemoveManager(first));
-      leaveOneNode(story);
+
+      story.stop(older, Machine::kill);
+      story.client.append("beside another manager");
       assertNotEquals(NodeIds.logKeeperOf(first), story.logKeeper());
     }
   }

@@ -203,6 +203,8 @@ public sealed interface ReportMessage {
    * @param damaged partitions found damaged while running, repeated until the report is answered
    * @param olderReadersLevel that of a standby or an archive with an older build, or 0
    * @param machine as in {@link Register}, which a manager of an earlier build may have taken
+   * @param partlyKept partitions of which a log keeper lacks what those before it have logged
+   * @param fetching partitions whose takeover here has just been given entries
    */
   record Report(
       long sequence,
@@ -231,7 +233,9 @@ public sealed interface ReportMessage {
       @Nullable RoleChange roleNews,
       int olderReadersLevel,
       @Nullable NodeFigures figures,
-      MachineSigns machine)
+      MachineSigns machine,
+      List<Integer> partlyKept,
+      List<Integer> fetching)
       implements ReportMessage {}
 
   /** The report's damage is committed. The managers' ids stand in the node field. */

@@ -4,6 +4,7 @@ import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.health.Surveys;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.report.ReportMessage;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -12,8 +13,10 @@ import java.util.Map;
  * node. Otherwise its state would stay on one disk, and writes would end once that log is full.
  */
 final class FormersBeyondACut {
-  /** Enough to take over, wait out the leases and become a member. */
+  /** Enough to take over, wait out the leases and become a member, once it has the log. */
   private static final long TRY_NANOS = 5_000_000_000L;
+
+  private static final long LOOK_NANOS = 1_000_000_000L;
 
   private final PartitionFacts facts;
 
@@ -29,9 +32,22 @@ final class FormersBeyondACut {
 
   /** Whether its primary is such a former, whose cut from the member it replaces is no news. */
   boolean isTrying(Draft draft) {
-    Long endNanos =
-        tried.isEmpty() ? null : tried.getOrDefault(draft.partition, Map.of()).get(draft.primary());
-    return endNanos != null && !facts.hasPassed(endNanos, draft);
+    Map<Member, Long> ends = tried.isEmpty() ? null : tried.get(draft.partition);
+    Long endNanos = ends == null ? null : ends.get(draft.primary());
+    if (ends == null || endNanos == null) {
+      return false;
+    }
+    ReportMessage.Report report = facts.view(draft.primary()).report();
+    if (report != null && report.fetching().contains(draft.partition)) {
+      // What it has fetched shows that the logs join, and nobody writes to them meanwhile.
+      endNanos = facts.agenda.now() + TRY_NANOS;
+      ends.put(draft.primary(), endNanos);
+    }
+    if (facts.agenda.now() >= endNanos) {
+      return false;
+    }
+    facts.agenda.reviewAt(draft.partition, Math.min(endNanos, facts.agenda.now() + LOOK_NANOS));
+    return true;
   }
 
   /** For a partition whose primary is in office. */

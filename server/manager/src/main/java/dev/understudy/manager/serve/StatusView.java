@@ -298,6 +298,16 @@ public final class StatusView {
             .anyMatch(each -> each.isLogKeeper() && LogKeepers.isFull(fleet.view(each.node())));
   }
 
+  /** Whether its log keeper lacks writes that an earlier stand-in has logged. */
+  boolean lacksSecondCopy(Config config) {
+    if (fleet == null || !config.hasLogKeeper()) {
+      return false;
+    }
+    Member keeper = config.members().get(config.members().size() - 1);
+    ReportMessage.Report report = fleet.view(keeper.node()).report();
+    return report != null && Collections.binarySearch(report.partlyKept(), config.partition()) >= 0;
+  }
+
   boolean hasFullLastNode(Config config) {
     if (fleet == null || !config.keepsAllOfItsLog() || config.primary().equals(Member.NOBODY)) {
       return false;

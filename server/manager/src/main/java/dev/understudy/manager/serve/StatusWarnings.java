@@ -220,7 +220,12 @@ final class StatusWarnings {
             + " host than their primary and can dial it");
     count.accept(config -> config.solo() == Config.Solo.TAKEN, "save writes on ONE disk");
     count.accept(
-        Config::keepsAllOfItsLog, "have their state on ONE disk, and a stand-in logs their writes");
+        config -> config.keepsAllOfItsLog() && !view.lacksSecondCopy(config),
+        "have their state on ONE disk, and a stand-in logs their writes");
+    count.accept(
+        view::lacksSecondCopy,
+        "have their state on ONE disk, and their log keeper lacks writes from before it joined. It"
+            + " fetches those if it has room. Keep the disks of the earlier stand-ins until then");
     return warnings;
   }
 }

@@ -114,7 +114,7 @@ public final class LogKeeper implements Managers.Listener, NodeLog.Listener {
     opened.listen(this);
     Switchboard switchboard = new Switchboard(env, opened.cluster(), opened.self());
     level.applyTo(switchboard);
-    NodeState state = new NoState(this::diskUse);
+    NodeState state = new NoState(opened, this::diskUse);
     Managers managers =
         ManagerSession.start(
             env,

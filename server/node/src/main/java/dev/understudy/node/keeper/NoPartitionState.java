@@ -1,6 +1,8 @@
 package dev.understudy.node.keeper;
 
 import dev.understudy.env.Address;
+import dev.understudy.log.NodeLog;
+import dev.understudy.log.PartitionLog;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.Donors;
@@ -9,13 +11,25 @@ import dev.understudy.state.Stop;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.machine.Position;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A state that never exists, and for which no copy ever comes. */
-enum NoPartitionState implements ReplicatedState {
-  INSTANCE;
+/**
+ * A state that never exists, and for which no copy ever comes. Its shelved log has the entries that
+ * it fetches from before its own began.
+ */
+final class NoPartitionState implements ReplicatedState {
+  private final NodeLog log;
+  private final int partition;
+  private final BooleanSupplier hasRoomForEarlierEntries;
+
+  NoPartitionState(NodeLog log, int partition, BooleanSupplier hasRoomForEarlierEntries) {
+    this.log = log;
+    this.partition = partition;
+    this.hasRoomForEarlierEntries = hasRoomForEarlierEntries;
+  }
 
   private static IllegalStateException absent() {
     return new IllegalStateException("a log keeper has no state");
@@ -113,11 +127,21 @@ enum NoPartitionState implements ReplicatedState {
 
   @Override
   public long shelvedIndex() {
-    return -1;
+    PartitionLog shelf = log.shelved(partition);
+    if (shelf == null || shelf.unreadIndex() != 0) {
+      return -1;
+    } else if (!hasRoomForEarlierEntries.getAsBoolean()) {
+      // New writes need the room more. The empty shelf still shows that entries are missing.
+      shelf.truncateAfter(shelf.baseIndex());
+      return -1;
+    }
+    return shelf.baseIndex();
   }
 
   @Override
-  public void joinShelved() {}
+  public void joinShelved() {
+    log.joinShelved(partition);
+  }
 
   @Override
   public @Nullable Position recoverableEnd() {

@@ -1,5 +1,6 @@
 package dev.understudy.node.keeper;
 
+import dev.understudy.log.NodeLog;
 import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.Role;
@@ -22,9 +23,11 @@ import org.jspecify.annotations.Nullable;
 /** The state of a {@link LogKeeper}, which holds none of any partition. */
 final class NoState implements NodeState {
   private final HeldBackPartitions holdbacks = new HeldBackPartitions();
+  private final NodeLog log;
   private final Supplier<DiskUse> diskUse;
 
-  NoState(Supplier<DiskUse> diskUse) {
+  NoState(NodeLog log, Supplier<DiskUse> diskUse) {
+    this.log = log;
     this.diskUse = diskUse;
   }
 
@@ -51,7 +54,12 @@ final class NoState implements NodeState {
 
   @Override
   public ReplicatedState replicated(int number) {
-    return NoPartitionState.INSTANCE;
+    return new NoPartitionState(log, number, this::hasRoomForEarlierEntries);
+  }
+
+  private boolean hasRoomForEarlierEntries() {
+    DiskUse use = diskUse();
+    return use.usedBytes() < use.capacityBytes() / 4 * 3;
   }
 
   @Override

@@ -248,6 +248,12 @@ public sealed interface PeerMessage {
   /** The answer. No entries means that the primary's log does not go on from the shelved one. */
   record Missed(int partition, List<Entries> runs) implements ToReplica {}
 
+  /**
+   * Tells a log keeper that replaces another to fetch the entries after that position too, behind
+   * the new ones. It comes before the {@link Align}, from the fourth level.
+   */
+  record KeepAfter(int partition, long index, long term) implements ToReplica {}
+
   /** The sender does not follow. Grants after this on the link do not cover the partition. */
   record Withdraw(int partition, long ticket) implements ToPrimary {}
 
@@ -291,6 +297,7 @@ public sealed interface PeerMessage {
           .with(86, Load.class)
           .with(87, Invitation.class)
           .with(94, Late.class)
+          .with(92, KeepAfter.class)
           .with(90, Lacks.class, RoleCodecs::encodeLacks, RoleCodecs::decodeLacks)
           .with(91, Missed.class, EntryCodecs::encodeMissed, EntryCodecs::decodeMissed);
 

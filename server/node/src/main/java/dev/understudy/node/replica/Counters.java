@@ -64,7 +64,8 @@ public final class Counters {
         writes + reads,
         busiest,
         node.host.divergences.partitions(),
-        node.host.stoppedReplicas.report());
+        node.host.stoppedReplicas.report(),
+        node.host.waiting.fetching());
   }
 
   /** Sorting thousands would stop the loop for milliseconds. */

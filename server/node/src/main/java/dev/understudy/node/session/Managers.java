@@ -240,6 +240,7 @@ public interface Managers {
    * @param requests requests taken since it started
    * @param busiest the partitions that took most requests since the last call
    * @param diverged partitions whose committed log here conflicts with the primary's
+   * @param fetching partitions whose takeover has just been given entries
    */
   record Vitals(
       boolean diskStopped,
@@ -248,11 +249,13 @@ public interface Managers {
       long requests,
       List<PartitionLoad> busiest,
       List<Integer> diverged,
-      List<StoppedReplica> stopped) {
+      List<StoppedReplica> stopped,
+      List<Integer> fetching) {
     public Vitals naming(List<KeyLoad> hotKeys, IntUnaryOperator numberOf) {
       List<PartitionLoad> named =
           busiest.stream().map(load -> load.naming(hotKeys, numberOf)).toList();
-      return new Vitals(diskStopped, strain, notServing, requests, named, diverged, stopped);
+      return new Vitals(
+          diskStopped, strain, notServing, requests, named, diverged, stopped, fetching);
     }
   }
 }

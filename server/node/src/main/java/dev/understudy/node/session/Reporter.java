@@ -66,6 +66,12 @@ final class Reporter {
     this.commits = new RecentCommits(keptAliveNanos);
   }
 
+  private List<Integer> partlyKept() {
+    return log.self().isLogKeeper()
+        ? log.partitions().stream().filter(each -> log.shelved(each) != null).toList()
+        : List.of();
+  }
+
   void noteCommit(long waitedNanos) {
     commits.add(waitedNanos);
   }
@@ -182,7 +188,9 @@ final class Reporter {
             node.roleNews(),
             node.olderReadersLevel(),
             node.figures(),
-            env.machineSigns());
+            env.machineSigns(),
+            partlyKept(),
+            vitals.fetching());
     group.reach().check();
     (unanswered > 0 ? group.all() : group.leaderOrAll()).forEach(link -> link.ask(report));
     unanswered++;

@@ -41,6 +41,7 @@ public final class Backup implements ReplicaRole {
   private boolean isRoutine;
 
   private CatchUps.@Nullable GapFill backfill;
+  private PeerMessage.@Nullable KeepAfter wanted;
   private boolean fetching;
   private long wholeAtIndex;
   private long ackedIndex = -1;
@@ -78,6 +79,8 @@ public final class Backup implements ReplicaRole {
       acknowledge();
     } else if (message instanceof Align align) {
       onAlign(align);
+    } else if (message instanceof PeerMessage.KeepAfter earlier) {
+      wanted = earlier;
     } else if (message instanceof PeerMessage.Fetch fetch) {
       onFetch(fetch.fromIndex());
     } else if (message instanceof PeerMessage.Missed missed && backfill != null) {
@@ -146,13 +149,26 @@ public final class Backup implements ReplicaRole {
     }
     stage = Stage.ALIGNED;
     wholeAtIndex = align.primaryLastIndex();
-    if (needsCopy) {
+    boolean fetchesEarlierEntries = beginEarlierLog();
+    if (needsCopy && !fetchesEarlierEntries) {
       replica.aligner.ensureState();
     } else if (!replica.state.exists()) {
       backfill = replica.node.catchUps.gapFill(replica, link, ticket);
       backfill.advance();
     }
     acknowledge();
+  }
+
+  /** A log keeper gathers them on the shelf, as a stand-in does what its shelved state lacks. */
+  private boolean beginEarlierLog() {
+    if (wanted == null || wanted.index() >= log.baseIndex() || !replica.node.self.isLogKeeper()) {
+      return false;
+    }
+    PartitionLog shelf = replica.node.parts.log().shelved(replica.partition);
+    if (shelf == null || shelf.lastIndex() < wanted.index()) {
+      replica.node.parts.log().beginShelved(replica.partition, wanted.index(), wanted.term());
+    }
+    return true;
   }
 
   private boolean mayDestroyAfter(long sharedIndex) {

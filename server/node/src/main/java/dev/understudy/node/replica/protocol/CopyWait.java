@@ -3,6 +3,7 @@ package dev.understudy.node.replica.protocol;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.protocol.AloneWait;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.wire.Levels;
 
 /** Decides when a partition has waited long enough for a second machine with the state (rule 1). */
 public final class CopyWait {
@@ -12,6 +13,9 @@ public final class CopyWait {
   /** On slow disks these use up the time that P4 leaves for a copy. */
   private static final int SYNCS_OF_A_FAILOVER = 20;
 
+  /** The managers offer a log keeper 5 s after a failure, so this is what is left of the wait. */
+  private static final long AFTER_AN_OFFER_NANOS = 3_000_000_000L;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private final Primary primary;
@@ -19,6 +23,9 @@ public final class CopyWait {
 
   /** Since when this term has needed a stand-in and could have had one, on the awake clock. */
   private long wantedSince = NEVER;
+
+  /** Since when the managers have known of no other node for it, likewise. */
+  private long offeredSince = NEVER;
 
   public CopyWait(Primary primary) {
     this.primary = primary;
@@ -31,6 +38,8 @@ public final class CopyWait {
         primary.followers.isShortOfAMachine()
             && primary.replica.config().solo() != Config.Solo.OFFERED;
     wantedSince = wanted ? Math.min(wantedSince, parts.clock().awakeNanos()) : NEVER;
+    boolean isOffered = primary.replica.config().solo() == Config.Solo.OFFERED;
+    offeredSince = isOffered ? Math.min(offeredSince, parts.clock().awakeNanos()) : NEVER;
   }
 
   /** Whether the partition may go on with one copy, whatever other machines there are. */
@@ -44,8 +53,20 @@ public final class CopyWait {
    */
   public boolean mayGoOnAlone() {
     return hasAWriteWaited()
+        || isFailureLongPast()
         || (primary.commitWait.nanos() > AloneWait.nanos(parts.log().syncNanos())
             && primary.replica.standstillNanos() >= AloneWait.USUAL_NANOS);
+  }
+
+  /**
+   * A quiet partition's first write need not wait anew, or a caller would wait for one partition
+   * after another. Below the third level it does, since it would then rest on one disk.
+   */
+  private boolean isFailureLongPast() {
+    return parts.switchboard().level() >= Levels.THIRD
+        && primary.commitWait.nanos() > 0
+        && parts.clock().awakeNanos() - offeredSince >= AFTER_AN_OFFER_NANOS
+        && primary.replica.standstillNanos() >= AloneWait.USUAL_NANOS;
   }
 
   /**

@@ -20,6 +20,7 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Proposal.Kind;
 import dev.understudy.protocol.Standing;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.state.Stop;
 import java.util.Collections;
 import java.util.List;
@@ -145,6 +146,11 @@ public final class Primary implements ReplicaRole {
   /** Whether it has yet to learn from others where the log ends (rule 4). */
   boolean needsEvidence() {
     return phase == Phase.FENCING && replica.standing() != Standing.SURE;
+  }
+
+  /** Whether its takeover has just been given entries. */
+  boolean isFetching() {
+    return phase == Phase.FENCING && takeover != null && takeover.hasJustFetched();
   }
 
   public boolean isServing() {
@@ -307,6 +313,7 @@ public final class Primary implements ReplicaRole {
     } else if (message instanceof PeerMessage.Opened opened) {
       replica.state.awaitPeer();
       follower.onOpened(opened);
+      tellOfEarlierEntries(follower);
       if (follower.role == Follower.Role.MEMBER && opened.standing() != Standing.LOST) {
         grace.endBy(parts.env().nanos() + opened.graceNanos());
       }
@@ -326,6 +333,24 @@ public final class Primary implements ReplicaRole {
       onDetached(follower);
     }
     advance();
+  }
+
+  /** The stand-ins before a new log keeper may lose their disks, or be removed (rule 7). */
+  private void tellOfEarlierEntries(Follower follower) {
+    if (!follower.member.isLogKeeper()
+        || follower.role != Follower.Role.LEARNER
+        || parts.switchboard().level() < Levels.FOURTH) {
+      return;
+    }
+    Config config = replica.config();
+    // The first entry only opens a term.
+    long index = Math.max(1, replica.firstBaseOfStandIns());
+    if ((!config.filling().isEmpty() || config.formers().stream().anyMatch(Member::isLogKeeper))
+        && index >= replica.log.baseIndex()
+        && index < replica.commitIndex()) {
+      follower.link.send(
+          new PeerMessage.KeepAfter(replica.partition, index, replica.log.termAt(index)));
+    }
   }
 
   /** A follower is gone for now. A later tick, or a new connection, opens it again. */

@@ -59,6 +59,9 @@ public final class Replica extends Warmable {
   private boolean owesGraceOfEarlierBoot = true;
   private boolean retaining;
 
+  /** The commit point when the state ceased to be on two machines, or -1 while it is. */
+  private long lastIndexWithTwoCopies;
+
   private boolean damageUnheard;
   private boolean removed;
   private boolean member;
@@ -294,6 +297,13 @@ public final class Replica extends Warmable {
 
   private void updateRetention() {
     keepEntriesForStandIns(log, config);
+    if (config.filling().isEmpty()
+        ? config.members().size() > 1
+        : Config.areTwoCopies(config.members(), config.filling())) {
+      lastIndexWithTwoCopies = -1;
+    } else if (lastIndexWithTwoCopies < 0) {
+      lastIndexWithTwoCopies = commitIndex;
+    }
     boolean whole = isWhole(config);
     if (retaining == whole) {
       retaining = !whole;
@@ -304,6 +314,16 @@ public final class Replica extends Warmable {
     } else if (complete && !config.formers().isEmpty()) {
       state.keepChanges();
     }
+  }
+
+  /**
+   * The entries after this index may be in no former's state. A boot that began without a second
+   * copy does not know since when, and answers with all that it has.
+   */
+  long firstBaseOfStandIns() {
+    return lastIndexWithTwoCopies < 0
+        ? commitIndex
+        : Math.min(commitIndex, Math.max(lastIndexWithTwoCopies, log.baseIndex()));
   }
 
   /** The nodes that this one must stay in touch with for the partition. */

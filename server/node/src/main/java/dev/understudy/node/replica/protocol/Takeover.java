@@ -22,11 +22,14 @@ final class Takeover {
   /** For how many suspicion times a node that is needed may be out of reach. */
   private static final int PATIENCE_SUSPICIONS = 2;
 
+  private static final long LATELY_NANOS = 2_000_000_000L;
+
   private final Primary primary;
   private final Replica replica;
   private final PartitionLog log;
   private final boolean yields;
   private @Nullable Fetch fetch;
+  private long fetchCountsUntilNanos;
 
   /** Since when it has lacked what nobody in reach can give, on the awake clock. */
   private long lackingSince = Long.MAX_VALUE;
@@ -259,7 +262,12 @@ final class Takeover {
       primary.onDetached(from);
     } else {
       entries.stream().filter(entry -> entry.index() <= through).forEach(log::append);
+      fetchCountsUntilNanos = replica.node.parts.env().nanos() + LATELY_NANOS;
     }
+  }
+
+  boolean hasJustFetched() {
+    return replica.node.parts.env().nanos() < fetchCountsUntilNanos;
   }
 
   /** A fetch ends with the attachment that carried it. */

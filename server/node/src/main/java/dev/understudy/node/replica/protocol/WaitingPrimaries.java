@@ -56,4 +56,12 @@ public final class WaitingPrimaries {
         .sorted()
         .toList();
   }
+
+  /** The partitions whose takeovers are filling their logs. */
+  public List<Integer> fetching() {
+    return takingOver.stream()
+        .filter(Primary::isFetching)
+        .map(primary -> primary.replica.partition)
+        .toList();
+  }
 }
