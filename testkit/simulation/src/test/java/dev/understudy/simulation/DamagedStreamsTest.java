@@ -214,8 +214,26 @@ class DamagedStreamsTest {
   }
 
   @Test
+  void aNewDiskGetsTheOtherPartitionsThoughItsCopyIsTheFirstToMeetTheDamage() {
+    try (Story story = story()) {
+      List.of(1, 2).forEach(node -> DamagedRowsTest.spoil(story, node, "u7", false));
+      story.wipe(0);
+      story.start(0);
+      story.run(ofSeconds(30));
+
+      story.await(() -> story.configs().filter(each -> each.isComplete(0)).count() == 39);
+      story.stop(1, Machine::powerLoss);
+      story.stop(2, Machine::kill);
+      story.start(1);
+      DamagedRowsTest.USERS.stream()
+          .filter(user -> story.config(user).isComplete(0))
+          .forEach(user -> DamagedRowsTest.assertServed(story, user));
+    }
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "a stream that lacks a member is not divided",
+      value = "a stream whose state is on one member is not divided",
       with = "still waiting",
       at = "await")
   void theOtherPartitionsGetCopiesThoughOneIsDamagedOnTheLastMember() {

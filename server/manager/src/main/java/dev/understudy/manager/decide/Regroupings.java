@@ -8,6 +8,7 @@ import dev.understudy.manager.state.Outcomes;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Openings;
 import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.Regrouping;
@@ -100,12 +101,17 @@ public final class Regroupings {
     if (!mayRegroup() || byPrimary.containsKey(view.node())) {
       return;
     }
-    List<Config> free =
+    List<Config> divisible =
         Arrays.stream(view.entry().partitions())
             .mapToObj(state::config)
             .filter(config -> config.primary().equals(view.life()) && isFree(config))
             .toList();
-    List<Shares.Wish> wishes = isOn ? shares.wishes(view, free) : shares.divisionsOut(view, free);
+    List<Config> free =
+        divisible.stream().filter(each -> state.isSettled(each.partition())).toList();
+    List<Shares.Wish> wishes = shares.divisionsOut(view, divisible);
+    if (isOn) {
+      wishes.addAll(shares.wishes(view, free));
+    }
     if (!wishes.isEmpty()) {
       busyUntilNanos = facts.agenda.now() + LULL_NANOS;
     } else if (isOn && facts.agenda.rarely("manager: streams are regrouped for no reason")) {
@@ -122,15 +128,29 @@ public final class Regroupings {
     return !state.doubts().awaitsAnyone() && !facts.agenda.isRushed();
   }
 
-  /** Whether it still has that version, and nobody but its members, which all are sure. */
+  /** Whether it still has that version, and nobody holds it but its members, which all are sure. */
   private boolean isFree(Config config) {
     int number = config.partition();
     return state.hasConfig(number)
         && state.config(number).version() == config.version()
-        && state.isSettled(number)
+        && (state.isSettled(number) || onlyAwaitsCopies(config))
         && !state.hasNotes(number)
         && !config.isRecovering()
         && !holds.isHeld(number);
+  }
+
+  /**
+   * A damaged stream gives no copy, so it would never become whole. Children have neither learners
+   * nor formers, so no disk that they would forget may hold a state or vouch for a write.
+   */
+  private boolean onlyAwaitsCopies(Config config) {
+    return config.members().contains(config.primary())
+        && Member.spanTwoMachines(config.members())
+        && config.filling().isEmpty()
+        && config.dismissed().isEmpty()
+        && config.successor() == NodeIds.NONE
+        && config.evidence().vouchers().isEmpty()
+        && config.formers().stream().noneMatch(each -> facts.view(each).life().sameDisk(each));
   }
 
   /** Returns false if nothing waits for that end. The proposal must be current. */

@@ -139,7 +139,7 @@ final class Shares {
     if (led == null || !haveAllTold) {
       return List.of();
     }
-    List<Wish> wishes = divisionsOut(view, free);
+    List<Wish> wishes = new ArrayList<>();
     Map<Kin, List<Config>> small = new LinkedHashMap<>();
     for (Config config : free) {
       Seen seen = led.streams.get(config.partition());

@@ -105,12 +105,24 @@ public final class LedLoads {
     ending.forEach(Primary::end);
   }
 
+  /** The managers end a stream that has learners only to divide a damaged partition out. */
+  private static boolean areOnlyMembersAwaited(Primary primary) {
+    for (Follower follower : primary.followers) {
+      if (follower.role == Follower.Role.MEMBER
+          ? !follower.isLive() || follower.member.boot() != follower.link.remote().boot()
+          : follower.candidate) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Only a term that has committed knows where its log may end. */
   private boolean mayEnd(Primary primary) {
     Replica replica = primary.replica;
     Stop stop = replica.state.stop();
     return primary.isServing()
-        && primary.followers.areSettled()
+        && areOnlyMembersAwaited(primary)
         && replica.state.appliedIndex() >= primary.firstIndex()
         && (stop == null || stop.sparesTheRest())
         && states.mayEnd(replica.partition);

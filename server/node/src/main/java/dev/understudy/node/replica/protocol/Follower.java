@@ -163,7 +163,7 @@ public final class Follower {
     return isUnusable() || behindCommits;
   }
 
-  boolean isLive() {
+  public boolean isLive() {
     return stage == Stage.LIVE;
   }
 
