@@ -10,7 +10,6 @@ import dev.understudy.protocol.Regrouping;
 import dev.understudy.protocol.StoredConfig;
 import dev.understudy.protocol.report.Remnant;
 import dev.understudy.state.machine.Position;
-import dev.understudy.state.runs.file.Ancestor;
 import dev.understudy.state.streams.StreamEngine;
 import dev.understudy.state.streams.StreamEngine.Source;
 import dev.understudy.state.streams.StreamState;
@@ -303,7 +302,7 @@ final class RegroupedStates implements Regrouper {
 
   @Override
   public IntPredicate neededLogs() {
-    Set<Integer> ancestors = engine.ancestors().map(Ancestor::number).collect(Collectors.toSet());
+    Set<Integer> ancestors = engine.neededLogs().collect(Collectors.toSet());
     return number -> ancestors.contains(number) || hasAnyState(number);
   }
 

@@ -11,6 +11,7 @@ import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.state.runs.file.StoreManifest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -151,6 +152,38 @@ class RegroupingTest {
     long seed = 202_701_340_367L;
     Simulation simulation = new Simulation(Drawn.by(seed), Subject.inbox(), seed);
     assertEquals(List.of(), simulation.run().report().violations());
+  }
+
+  /** Such a log has no entry that the child needs, but a start finds the parent's state by it. */
+  @Test
+  void soDoesAnEmptyOneUntilTheListHasItsChild() {
+    Object[] more = Story.smallLog("memory", "8KB", "settings.log_bytes", "64KB", "fleet.nodes", 4);
+    try (Story story = story(60, 0, more)) {
+      // The gathering waits until this node has gone with its memory store.
+      StoryOperator operator = new StoryOperator(story);
+      operator.finish(new OperatorMessage.Drain(3));
+      // The copies leave the last one's logs empty.
+      for (int node : List.of(2, 1, 0)) {
+        USERS.forEach(user -> story.client.send("append", user, "y".repeat(20_000)).result());
+        story.wipe(node);
+        story.cluster.withDiskStore.add(node);
+        story.start(node);
+        story.run(ofSeconds(10));
+      }
+      story.node(0).drive().freezeName(StoreManifest.NAME);
+      story.cluster.nodes.get(3).mayHalt = true;
+      operator.finish(new OperatorMessage.RemoveNode(3));
+      story.await(() -> sizes(story).size() < 60);
+      story.run(Duration.ofMillis(1500));
+
+      story.stop(0, Machine::kill);
+      story.node(0).drive().heal();
+      story.start(0);
+
+      // The checkers object if an intact node counts as lost.
+      story.run(ofSeconds(10));
+      appendToAll(story, 4);
+    }
   }
 
   @Test

@@ -46,6 +46,9 @@ public final class StreamEngine implements Engine {
 
   private final PartitionOwners owners = new PartitionOwners();
 
+  /** By number, the sources of the streams that no durable list has yet. */
+  private final Map<Integer, List<Source>> unlisted = new TreeMap<>();
+
   /** Whether a stream has begun from remnants, which a crash might make otherwise. */
   private boolean hasUnsavedStream;
 
@@ -95,9 +98,14 @@ public final class StreamEngine implements Engine {
     return states.values().stream().map(state -> state.partitions.numbers);
   }
 
-  /** The logs that have ended, and that the states here have yet to store. */
-  public Stream<Ancestor> ancestors() {
-    return states.values().stream().flatMap(state -> state.ancestors().stream());
+  /**
+   * The logs that have ended, and that the states here have yet to store, or from which a start
+   * would have to begin them again.
+   */
+  public Stream<Integer> neededLogs() {
+    return Stream.concat(
+        states.values().stream().flatMap(state -> state.ancestors().stream()).map(Ancestor::number),
+        unlisted.values().stream().flatMap(List::stream).map(Source::number));
   }
 
   /** Whether the logs are still here that the state under that number needs. */
@@ -152,7 +160,8 @@ public final class StreamEngine implements Engine {
         new StoredStream(number, partitions, base, base, inOrder(lineage, partitions));
     StreamState child = new StreamState(runs, logs, row, terms, inOrder(unapplied, partitions));
     states.put(number, child);
-    runs.catalog.list(row, () -> {});
+    unlisted.put(number, sources);
+    runs.catalog.list(row, () -> unlisted.remove(number, sources));
     return child;
   }
 
