@@ -11,6 +11,7 @@ import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.simulation.trace.Step;
 import dev.understudy.state.runs.file.StoreManifest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -174,15 +175,17 @@ class RegroupingTest {
       story.cluster.nodes.get(3).mayHalt = true;
       operator.finish(new OperatorMessage.RemoveNode(3));
       story.await(() -> sizes(story).size() < 60);
-      story.run(Duration.ofMillis(1500));
+      story.run(ofSeconds(3));
+      assertEquals(0, story.count(Seen.event(Step.CopyDeleted.class).on(story.node(0))));
+      long copies = story.count(Seen.copyReceived());
 
       story.stop(0, Machine::kill);
       story.node(0).drive().heal();
       story.start(0);
 
-      // The checkers object if an intact node counts as lost.
       story.run(ofSeconds(10));
       appendToAll(story, 4);
+      assertEquals(copies, story.count(Seen.copyReceived()));
     }
   }
 
