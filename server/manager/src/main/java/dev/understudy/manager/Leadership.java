@@ -377,7 +377,7 @@ final class Leadership implements NodeLinks.Listener {
                     state.version(),
                     report.sequence(),
                     judges.vitals().intervalNanos(view) / 1_000_000,
-                    supervisorWaits.of(view, report),
+                    supervisorWaits.of(view, link, report),
                     fleet.views().size(),
                     links.managers(),
                     state.level(),

@@ -109,7 +109,7 @@ public final class EmulatedCluster implements Targets.View {
               startNode(
                   new NodeOptions(
                       NodeIds.of(node, loop),
-                      fleet.loops(),
+                      nodes.get(node).usedLoops,
                       new Rack(fleet.zoneOfNode(node), machine.rack()),
                       machine.address(),
                       managerAddresses,

@@ -51,6 +51,9 @@ public final class Host {
   /** Set by a story that does things to its disks of which the emulator is not told. */
   boolean mayHalt;
 
+  /** How many of its loops it starts. A story may lower that, as an empty directory allows. */
+  int usedLoops;
+
   /** Whether its disks have ever been harmed, full or written off. */
   public boolean everHurt;
 
@@ -101,6 +104,7 @@ public final class Host {
     this.world = world;
     this.name = name;
     this.loops = loops;
+    usedLoops = loops.size();
     nodes = new Node[loops.size()];
     this.program = program;
     this.onRunning = onRunning;
@@ -171,7 +175,7 @@ public final class Host {
     }
     return manager != null
         ? manager.isReady()
-        : Arrays.stream(nodes).allMatch(node -> node != null && node.isReady());
+        : Arrays.stream(nodes, 0, usedLoops).allMatch(node -> node != null && node.isReady());
   }
 
   public boolean isBeingRemoved() {
@@ -318,7 +322,7 @@ public final class Host {
 
     leftWithLastCopy = false;
     life++;
-    for (int each = 0; each < loops.size(); each++) {
+    for (int each = 0; each < usedLoops; each++) {
       int loop = each;
       Machine machine = loops.get(loop);
       Environment env = machine.start();

@@ -10,6 +10,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.World;
 import dev.understudy.marks.ExpectedToFail;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.OperatorMessage.RemoveNode;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
@@ -47,6 +50,47 @@ class ReadinessTest {
       story.world.await(done::get, ofMinutes(3));
       assertEquals(List.of("kept"), story.client.bodies());
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 2, 1", "2, 2, 2", "3, 2, 1", "3, 2, 2", "3, 3, 1"})
+  void anEmptyNodeWithFewerLoopsIsReadyOnceTheirCopiesAreMade(
+      int nodes, int replicas, int minCopies) {
+    try (Story story =
+        withSlowCopies(
+            nodes,
+            "fleet.replicas",
+            replicas,
+            "fleet.loops",
+            2,
+            "settings.min_copies",
+            minCopies,
+            "settings.copy_delay",
+            "1h")) {
+      for (Host host : story.cluster.nodes) {
+        host.hold(Machine::kill);
+        wipe(host);
+        host.usedLoops = 1;
+        host.release();
+
+        story.world.await(host::isReady, ofMinutes(3));
+        for (Config config : story.configs().toList()) {
+          assertEquals(
+              replicas,
+              config.members().stream()
+                  .map(Member::node)
+                  .filter(config::isComplete)
+                  .filter(node -> NodeIds.loop(node) < usedLoopsBeside(node, story))
+                  .count(),
+              config.toString());
+        }
+      }
+      assertEquals(List.of("kept"), story.client.bodies());
+    }
+  }
+
+  private static int usedLoopsBeside(int node, Story story) {
+    return NodeIds.isLogKeeper(node) ? 0 : story.cluster.nodes.get(NodeIds.machine(node)).usedLoops;
   }
 
   @Test

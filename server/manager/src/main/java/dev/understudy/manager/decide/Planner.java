@@ -168,12 +168,15 @@ public final class Planner {
    * made elsewhere. Should its old directory return, they join anew.
    */
   public void forgetLoopsBeyond(NodeLink link) {
-    int machine = NodeIds.machine(link.life().node());
-    for (int loop = Math.max(1, link.loops()); loop < NodeIds.MAX_LOOPS; loop++) {
-      NodeView view = fleet.find(NodeIds.of(machine, loop));
-      if (view != null && view.entry().partitionCount() == 0) {
+    for (NodeView view : fleet.loopsBeyond(link)) {
+      if (view.entry().partitionCount() == 0) {
         Member gone = view.life();
         submit(round -> forgetLoop(view, gone, round));
+      } else if (NodeIds.loop(link.life().node()) == 0) {
+        // Their copies may have been put off for its return.
+        for (int partition : view.entry().partitions()) {
+          agenda.review(partition);
+        }
       }
     }
   }

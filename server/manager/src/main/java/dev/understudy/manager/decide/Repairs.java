@@ -252,9 +252,10 @@ final class Repairs {
 
   private boolean isAwaited(NodeView former, long sinceNanos, Draft draft) {
     boolean cutOff = facts.cutPairs.areZonesCut(draft.primary().node(), former.node());
-    return !facts.hasPassed(
-        fleet.zoneOutages().copyDueNanos(former, cutOff, sinceNanos, policy.copyDelayNanos()),
-        draft);
+    return !fleet.hasVanished(former.node())
+        && !facts.hasPassed(
+            fleet.zoneOutages().copyDueNanos(former, cutOff, sinceNanos, policy.copyDelayNanos()),
+            draft);
   }
 
   /**

@@ -19,6 +19,7 @@ import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ReportMessage;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -144,6 +145,32 @@ public final class Fleet {
   /** The link of its committed life. */
   public @Nullable NodeLink link(NodeView view) {
     return links.apply(view.entry.record().life());
+  }
+
+  /**
+   * Whether that loop's process has started on another directory, with fewer loops. It then never
+   * registers, so nothing else shows that its copies have gone with the old directory.
+   */
+  public boolean hasVanished(int node) {
+    NodeView first =
+        NodeIds.isLogKeeper(node) || NodeIds.loop(node) == 0
+            ? null
+            : find(NodeIds.of(NodeIds.machine(node), 0));
+    NodeLink link = first == null ? null : link(first);
+    return link != null && NodeIds.loop(node) >= link.loops();
+  }
+
+  /** The loops of that link's machine that its process does not run. */
+  public List<NodeView> loopsBeyond(NodeLink link) {
+    int machine = NodeIds.machine(link.life().node());
+    List<NodeView> found = new ArrayList<>(0);
+    for (int loop = Math.max(1, link.loops()); loop < NodeIds.MAX_LOOPS; loop++) {
+      NodeView view = find(NodeIds.of(machine, loop));
+      if (view != null) {
+        found.add(view);
+      }
+    }
+    return found;
   }
 
   /** Changes a belief now, and commits it with the batch that acts on it. */

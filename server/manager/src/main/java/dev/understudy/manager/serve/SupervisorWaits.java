@@ -3,6 +3,7 @@ package dev.understudy.manager.serve;
 import dev.understudy.manager.decide.AwaitedWitnesses;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
+import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.Health;
 import dev.understudy.protocol.Config;
@@ -32,7 +33,7 @@ public final class SupervisorWaits {
    * wait for ever. A running node answers only for a second copy, or the repair of one loss would
    * make all its peers unready.
    */
-  public Debt of(NodeView view, ReportMessage.Report report) {
+  public Debt of(NodeView view, NodeLink link, ReportMessage.Report report) {
     if (!state.isLaidOut()) {
       // It may be the first of an old cluster's nodes to be emptied, while the others are down.
       return Debt.COPIES;
@@ -46,7 +47,7 @@ public final class SupervisorWaits {
     Predicate<Config> lacksACopy = config -> lacksACopyOn(view.node(), config, needed);
     int[] own = view.entry().partitions();
     if (stage == Stage.NEW
-        ? anyUnsettled(state.unsettled(), lacksACopy)
+        ? anyUnsettled(state.unsettled(), lacksACopy) || anyOfVanishedLoops(link, lacksACopy)
         : anyUnsettled(own, lacksACopy.and(this::mayGiveACopy))) {
       return Debt.COPIES;
     }
@@ -71,7 +72,7 @@ public final class SupervisorWaits {
 
   private boolean stays(Member member) {
     Health health = fleet.view(member.node()).health();
-    return health.isAlive() && health != Health.LEAVING;
+    return health.isAlive() && health != Health.LEAVING && !fleet.hasVanished(member.node());
   }
 
   private boolean anyUnsettled(int[] partitions, Predicate<Config> test) {
@@ -83,11 +84,19 @@ public final class SupervisorWaits {
     return false;
   }
 
+  /** They look settled until somebody misses those loops. */
+  private boolean anyOfVanishedLoops(NodeLink link, Predicate<Config> test) {
+    return fleet.loopsBeyond(link).stream()
+        .flatMapToInt(loop -> Arrays.stream(loop.entry().partitions()))
+        .mapToObj(state::config)
+        .anyMatch(test);
+  }
+
   /** A machine that has a copy cannot add another. */
   private boolean lacksACopyOn(int node, Config config, int needed) {
     int copies = 0;
     for (Member member : config.members()) {
-      if (config.isComplete(member.node())) {
+      if (config.isComplete(member.node()) && !fleet.hasVanished(member.node())) {
         if (NodeIds.machine(member.node()) == NodeIds.machine(node)) {
           return false;
         }
