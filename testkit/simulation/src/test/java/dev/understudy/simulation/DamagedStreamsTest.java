@@ -216,12 +216,15 @@ class DamagedStreamsTest {
   @Test
   void aNewDiskGetsTheOtherPartitionsThoughItsCopyIsTheFirstToMeetTheDamage() {
     try (Story story = story()) {
-      List.of(1, 2).forEach(node -> DamagedRowsTest.spoil(story, node, "u7", false));
+      // Each is met by a copy of its own, which must not keep its place once its stream has ended.
+      for (String user : List.of("u7", "u8", "u9")) {
+        List.of(1, 2).forEach(node -> DamagedRowsTest.spoil(story, node, user, false));
+      }
       story.wipe(0);
       story.start(0);
       story.run(ofSeconds(30));
 
-      story.await(() -> story.configs().filter(each -> each.isComplete(0)).count() == 39);
+      story.await(() -> story.configs().filter(each -> each.isComplete(0)).count() == 37);
       story.stop(1, Machine::powerLoss);
       story.stop(2, Machine::kill);
       story.start(1);

@@ -3,6 +3,7 @@ package dev.understudy.manager.decide;
 import dev.understudy.manager.Policy;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
+import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.manager.work.Backoff;
 import dev.understudy.protocol.Config;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Limits the full copies that run at once, by sender, receiver and rack uplink. A partition that
@@ -41,6 +43,7 @@ public final class CopySlots {
   private final Map<Long, Gate> gates = new HashMap<>();
   private final Map<Integer, Ticket> waiting = new HashMap<>();
   private final Set<Gate> opened = new LinkedHashSet<>();
+  private int nextStream;
 
   /** A full copy that has been admitted, or that a stand-in needs. */
   public record Copy(int partition, int from, int to) {}
@@ -116,15 +119,7 @@ public final class CopySlots {
         copies.isEmpty()
             && running.getOrDefault(draft.partition, List.of()).stream()
                 .allMatch(copy -> draft.isMember(copy.to()));
-    for (Gate gate : held.getOrDefault(draft.partition, List.of())) {
-      gate.taken--;
-      if (finished) {
-        gate.finishedNanos.add(agenda.now());
-      }
-      opened.add(gate);
-    }
-    running.remove(draft.partition);
-    held.remove(draft.partition);
+    release(draft.partition, finished);
     if (!copies.isEmpty()) {
       List<Gate> taken = new ArrayList<>();
       copies.forEach(copy -> taken.addAll(gatesOf(copy.from(), copy.to())));
@@ -132,6 +127,33 @@ public final class CopySlots {
       running.put(draft.partition, copies);
       held.put(draft.partition, taken);
     }
+  }
+
+  /** A stream that has ended is never reviewed again. None ends unless another begins. */
+  void forgetEndedStreams(ClusterState state) {
+    if (nextStream != state.nextStream()) {
+      nextStream = state.nextStream();
+      Stream.concat(running.keySet().stream(), waiting.keySet().stream())
+          .filter(number -> !state.hasConfig(number))
+          .toList()
+          .forEach(
+              ended -> {
+                stopWaiting(ended);
+                release(ended, false);
+              });
+    }
+  }
+
+  private void release(int partition, boolean finished) {
+    for (Gate gate : held.getOrDefault(partition, List.of())) {
+      gate.taken--;
+      if (finished) {
+        gate.finishedNanos.add(agenda.now());
+      }
+      opened.add(gate);
+    }
+    running.remove(partition);
+    held.remove(partition);
   }
 
   /** The least busy of the sources that may send to the target now, or NONE. */

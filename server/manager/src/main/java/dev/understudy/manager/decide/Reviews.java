@@ -68,6 +68,7 @@ final class Reviews {
 
   void act(Round round) {
     sharedReviews.beginRound();
+    slots.forgetEndedStreams(state);
     long untilNanos = agenda.now() + LONGEST_ROUND_NANOS;
     agenda.takeDue(
         () -> round.hasRoom() && agenda.now() < untilNanos,
