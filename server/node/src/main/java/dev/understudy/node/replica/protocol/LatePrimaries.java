@@ -83,9 +83,9 @@ final class LatePrimaries {
           && (config.isComplete(holder) || config.former(holder) != null)) {
         Link link = node.links.to(holder);
         if (link.isWell()
+            && node.links.latePeers.isAsFar(link, late)
             && !link.isLate()
             && !link.isLossy()
-            && node.links.latePeers.isAsFar(link, late)
             && !link.findsLate(node.self.node())
             && hasCause(late, link, config.isComplete(holder))) {
           return holder;
