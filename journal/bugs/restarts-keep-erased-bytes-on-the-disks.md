@@ -6,10 +6,8 @@
 
 **Cause.** The log's sweeps and the stores' purges each counted their periods from the node's start.
 
-**Fix.** A start takes its files to be overdue. After a hundredth of `log_age`, and at least a second, it purges the store and closes the log's files, which go after as long again.
+**Fix.** `StoredDeadline` keeps each period in a small file, and a round that a restart has cut short is taken up again. The disk store needs it only for an age under a day, since its runs are dated by the hour. [The options](../stored-deadlines.md) include a first fix, which [lost restore points](early-sweep-leaves-an-archive-gap.md).
 
-A stored deadline would have needed a new format in the log and in both stores. It would also have to store how far each round of checkpoints and merges had come, or repeat that round after a start, which is what happens now.
+**Cost.** Six writes of 30 bytes in each period, for the log and for the store. Nothing on the write path.
 
-**Cost.** One more round of checkpoints 14 minutes after each start, and one more purge. A node that never runs for half an hour still keeps the bytes.
-
-**Test.** `ErasureTest.restartsDoNotPutThatOff`, which searches compressed blocks too.
+**Tests.** `ErasureTest.restartsDoNotPutThatOff`, which searches compressed blocks too, and `SegmentExpiryTest.restartsEveryFewMinutesPutNothingOff`.

@@ -1,64 +1,88 @@
 package dev.understudy.log;
 
+import java.util.ArrayDeque;
 import java.util.List;
 
 /**
  * Ends the log's files by their age, so that deleted data leaves a quiet node's disk too. Each
  * sweep has every partition checkpointed and begins a new file. The next one lets the earlier files
- * go.
+ * go. A sweep's mark is the number of the last segment that it has closed.
  */
-final class SegmentExpiry {
+final class SegmentExpiry implements StoredDeadline.Chore {
+  private static final String FILE = "log-deadline";
+
   /** An entry may be carried forward until a checkpoint, and its file be reused once after that. */
   private static final int SWEEPS_IN_AN_AGE = 5;
 
+  /** The pace of a round of checkpoints that restarts have made late. */
+  private static final long LATE_STEP_NANOS = 10_000_000;
+
+  private record Owed(LoggedPartition partition, long index) {
+    boolean isSettled() {
+      return !partition.hasEntries()
+          || partition.isShelved()
+          || partition.checkpointedIndex() >= Math.min(index, partition.lastIndex());
+    }
+  }
+
   private final SharedLog log;
   private final long periodNanos;
-  private final long earlyNanos;
-  private long closedEnd;
-
-  /** A start does not know how old its files are, so it closes them and lets them go at once. */
-  private int earlySweeps;
+  private final ArrayDeque<Owed> owed = new ArrayDeque<>();
 
   SegmentExpiry(SharedLog log, long ageNanos) {
     this.log = log;
     periodNanos = ageNanos / SWEEPS_IN_AN_AGE;
-    earlyNanos = Math.min(periodNanos, LogSettings.firstPurgeNanos(ageNanos));
-    earlySweeps = log.segments.count() == 0 ? 0 : 2;
   }
 
-  void schedule() {
-    log.env.schedule(pauseNanos(), this::sweep);
+  void start() {
+    StoredDeadline.keep(log.env, FILE, () -> periodNanos, this);
   }
 
-  private long pauseNanos() {
-    return earlySweeps > 0 ? earlyNanos : periodNanos;
+  @Override
+  public void onStart(long mark) {
+    log.segments.closeBefore(log.segments.addressAfter(mark));
   }
 
-  private void sweep() {
-    boolean isWritable = log.segments.isWritable();
-    earlySweeps -= isWritable && earlySweeps > 0 ? 1 : 0;
-    schedule();
-    if (isWritable) {
-      log.env.reached("log: a sweep begins a new file");
-      log.trimmer.expire(closedEnd);
-      closedEnd = log.segments.closeNewest();
-      log.writer.wake();
-      askForCheckpoints(List.copyOf(log.all()), 0, pauseNanos() / 2);
+  @Override
+  public long begin(long lastMark) {
+    if (!log.segments.isWritable()) {
+      return lastMark;
     }
+    log.env.reached("log: a sweep begins a new file");
+    log.trimmer.expire(log.segments.addressAfter(lastMark));
+    log.segments.closeNewest();
+    log.writer.wake();
+    resume(lastMark, 0);
+    return log.segments.newest().number;
   }
 
-  /** They are spread over half of a pause, since all at once would hold up the log's syncs. */
-  private void askForCheckpoints(List<LoggedPartition> partitions, int next, long withinNanos) {
-    if (next < partitions.size()) {
-      LoggedPartition partition = partitions.get(next);
-      if (partition.hasEntries()
-          && !partition.isShelved()
-          && partition.checkpointedIndex() < partition.lastIndex()) {
-        log.listener.onCheckpointWanted(partition.number);
+  /** Checkpoints are spread over half of a period, since all at once would hold up the syncs. */
+  @Override
+  public void resume(long mark, long passedNanos) {
+    owed.clear();
+    log.all().stream()
+        .map(partition -> new Owed(partition, partition.lastIndex()))
+        .filter(each -> !each.isSettled())
+        .forEach(owed::add);
+    long lateNanos = Math.min(periodNanos / 2, owed.size() * LATE_STEP_NANOS);
+    askForCheckpoints(List.copyOf(owed), 0, Math.max(lateNanos, periodNanos / 2 - passedNanos));
+  }
+
+  @Override
+  public boolean isDone() {
+    while (!owed.isEmpty() && owed.element().isSettled()) {
+      owed.remove();
+    }
+    return owed.isEmpty();
+  }
+
+  private void askForCheckpoints(List<Owed> all, int next, long withinNanos) {
+    if (next < all.size()) {
+      if (!all.get(next).isSettled()) {
+        log.listener.onCheckpointWanted(all.get(next).partition.number);
       }
       log.env.schedule(
-          withinNanos / partitions.size(),
-          () -> askForCheckpoints(partitions, next + 1, withinNanos));
+          withinNanos / all.size(), () -> askForCheckpoints(all, next + 1, withinNanos));
     }
   }
 }

@@ -254,19 +254,32 @@ final class Segments {
     }
   }
 
-  /**
-   * Has the log go on in a file that has held nothing, and deletes those that wait for reuse.
-   * Returns an address after the start of every present segment.
-   */
-  long closeNewest() {
+  /** Has the log go on in a file that has held nothing, and deletes those that wait for reuse. */
+  void closeNewest() {
+    closeBefore(newest().start + 1);
+  }
+
+  /** Reuses neither the segments that start before an address, nor any that has left the log. */
+  void closeBefore(long address) {
     retired.forEach(this::delete);
     retired.clear();
     if (spare != null && spare.recycled) {
       delete(spare);
       spare = null;
     }
-    closedEnd = newest().start + 1;
-    return closedEnd;
+    closedEnd = address;
+  }
+
+  /**
+   * The address that follows the start of every segment up to that number, or 0 if there is none.
+   * Unlike an address, a number holds through a restart.
+   */
+  long addressAfter(long number) {
+    return live.values().stream()
+        .filter(segment -> segment.number <= number && number <= lastNumber)
+        .mapToLong(segment -> segment.start + 1)
+        .max()
+        .orElse(0);
   }
 
   /** For a while, the space of retired segments goes back to the disk at once. */

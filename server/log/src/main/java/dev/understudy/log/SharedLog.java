@@ -51,6 +51,7 @@ public final class SharedLog implements NodeLog {
   Damage.Known knownDamage;
 
   private final LogSettings settings;
+  private final SegmentExpiry expiry;
   private final Map<Integer, LoggedPartition> partitions = new HashMap<>();
 
   /** The same in a list, where a walk does not wait for one cache miss after another. */
@@ -138,7 +139,7 @@ public final class SharedLog implements NodeLog {
     sealer = new Sealer(this);
     reader = new EntryReader(this);
     trimmer = new Trimmer(this, settings);
-    new SegmentExpiry(this, settings.ageNanos()).schedule();
+    expiry = new SegmentExpiry(this, settings.ageNanos());
   }
 
   @Override
@@ -378,6 +379,10 @@ public final class SharedLog implements NodeLog {
 
   @Override
   public void listen(Listener newListener) {
+    if (listener instanceof Deaf) {
+      // Until now nobody could take a checkpoint, or say what has to stay.
+      expiry.start();
+    }
     listener = newListener;
   }
 

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One way to keep the states of all partitions of a loop. */
 public interface Engine {
+  /** Says when the store next clears its files of deleted rows. */
+  String DEADLINE_FILE = "store-deadline";
+
   /** Finds the durable states, without loading them. */
   void open(Consumer<TreeMap<Integer, Position>> then);
 

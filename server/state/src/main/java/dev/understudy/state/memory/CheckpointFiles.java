@@ -4,6 +4,7 @@ import dev.understudy.env.Completion;
 import dev.understudy.env.Disk.Lane;
 import dev.understudy.env.DiskFile;
 import dev.understudy.env.Environment;
+import dev.understudy.log.StoredDeadline;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.machine.Position;
@@ -23,7 +24,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The checkpoints in a node's directory. Of a partition's several, the highest index counts. */
-final class CheckpointFiles {
+final class CheckpointFiles implements StoredDeadline.Chore {
   final Packs packs;
 
   private final Environment env;
@@ -176,9 +177,16 @@ final class CheckpointFiles {
   }
 
   /** Rids the files of all but the current checkpoints. */
-  void purge() {
+  @Override
+  public long begin(long lastMark) {
     packs.purge();
     moveSparsest();
+    return 0;
+  }
+
+  @Override
+  public boolean isDone() {
+    return packs.isPurgeDone();
   }
 
   /** Copies what is current in a nearly dead pack, byte for byte, which needs no state loaded. */

@@ -3,6 +3,7 @@ package dev.understudy.state.memory;
 import dev.understudy.env.Completion;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Space;
+import dev.understudy.log.StoredDeadline;
 import dev.understudy.state.calls.CallHost;
 import dev.understudy.state.calls.Prefetch;
 import dev.understudy.state.copy.Snapshots;
@@ -115,13 +116,7 @@ public final class MemoryEngine implements Engine {
   /** A file that is in use at one purge is cleared by the next. */
   @Override
   public void purgeWithin(long ageNanos, long firstNanos) {
-    host.env()
-        .schedule(
-            firstNanos,
-            () -> {
-              files.purge();
-              purgeWithin(ageNanos, ageNanos / 4);
-            });
+    StoredDeadline.keep(host.env(), DEADLINE_FILE, () -> ageNanos / 4, files);
   }
 
   /** The log asks for checkpoints only as it grows, which it does not on a nearly full disk. */

@@ -126,6 +126,17 @@ final class Packs {
     }
   }
 
+  /** Whether the files that the last purge has met hold only what is current. */
+  boolean isPurgeDone() {
+    return inUse.stream()
+        .filter(pack -> pack.isPurged && pack.hasHead() && !pack.unreadable)
+        .noneMatch(
+            pack ->
+                pack.hasGaps()
+                    || Math.min(pack.fileBytes, pack.zerosFrom)
+                        > Pack.HEAD_BYTES + pack.currentBytes);
+  }
+
   /** It goes backwards, so that the next purge can go on after a failure. */
   private void clearEnd(Pack pack, long start) {
     long end = Math.min(pack.fileBytes, pack.zerosFrom);

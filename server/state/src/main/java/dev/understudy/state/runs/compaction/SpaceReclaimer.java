@@ -3,6 +3,8 @@ package dev.understudy.state.runs.compaction;
 import dev.understudy.env.Environment;
 import dev.understudy.env.SlicedWalk;
 import dev.understudy.env.Space;
+import dev.understudy.log.StoredDeadline;
+import dev.understudy.state.engine.Engine;
 import dev.understudy.state.runs.RunEngine;
 import dev.understudy.state.runs.Shard;
 import dev.understudy.state.runs.file.Piece;
@@ -78,14 +80,27 @@ public final class SpaceReclaimer {
   /** Runs are dated by the hour, so for a short time it rewrites whatever may hide a row. */
   public void purgeWithin(long ageNanos, long firstNanos) {
     if (!MergeRule.purgesWithin(ageNanos)) {
-      env.schedule(
-          firstNanos,
-          () -> {
-            review(SpaceReclaimer::purgeNow);
-            purgeWithin(
-                ageNanos,
-                Math.max(ageNanos / 2, MergeRule.rewriteNanos(engine.catalog.storeBytes())));
-          });
+      StoredDeadline.keep(
+          env,
+          Engine.DEADLINE_FILE,
+          () -> Math.max(ageNanos / 2, MergeRule.rewriteNanos(engine.catalog.storeBytes())),
+          new Purge());
+    }
+  }
+
+  private final class Purge implements StoredDeadline.Chore {
+    @Override
+    public long begin(long lastMark) {
+      review(SpaceReclaimer::purgeNow);
+      return 0;
+    }
+
+    @Override
+    public boolean isDone() {
+      return engine.catalog.files().stream().noneMatch(file -> file.isDoomed)
+          && engine.shards().stream()
+              .flatMap(shard -> shard.runs().pieces().stream())
+              .noneMatch(piece -> piece.run().isOverdue);
     }
   }
 
