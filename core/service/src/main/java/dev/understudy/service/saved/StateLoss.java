@@ -134,7 +134,8 @@ record StateLoss(Set<String> waived) {
 
   /** The encodings of its items, keys and values, or of all its fields and of what follows them. */
   private static List<ByteBuffer> parts(Shape shape, ByteBuffer value) {
-    Decoder in = new Decoder(value.array(), value.position(), value.remaining());
+    Decoder in =
+        new Decoder(value.array(), value.arrayOffset() + value.position(), value.remaining());
     List<ByteBuffer> parts = new ArrayList<>();
     if (shape.kind() == Shape.Kind.RECORD) {
       int end = Tuples.readEnd(in);
