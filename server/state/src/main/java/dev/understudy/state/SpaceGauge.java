@@ -32,6 +32,7 @@ public final class SpaceGauge {
   private static final int DATA_PER_RESERVE = 20;
 
   private static final int RESERVES_PER_SMALL_DISK = 3;
+  private static final int SHORT_RESERVES = 2;
   private static final int FULL_PART_OF_RESERVE = 8;
 
   /** For a copy's parity and the entries that follow it, as a divisor. */
@@ -100,7 +101,7 @@ public final class SpaceGauge {
     readAtNanos = nowNanos + Math.max(SECOND / 10, pauseNanos);
     log.fitBeside(free / loops);
     reserveBytes = reserveOf(now.usedBytes() * loops, free);
-    isShort = free < 2 * reserveBytes;
+    isShort = free < SHORT_RESERVES * reserveBytes;
     if (isShort || nowNanos < reclaimedAtNanos) {
       engine.giveBackSpace();
     }
@@ -154,6 +155,11 @@ public final class SpaceGauge {
     }
     // The other loops may be admitting as much.
     return space.freeBytes() - loops * (importedBytes + takenBytes) > reserveBytes;
+  }
+
+  /** Whether the disk will not be short once this loop's copies have taken so much. */
+  boolean hasRoomToSpare(long allBytes) {
+    return space == null || space.freeBytes() - loops * allBytes >= SHORT_RESERVES * reserveBytes;
   }
 
   boolean hasRoomToShrink(long copyBytes) {

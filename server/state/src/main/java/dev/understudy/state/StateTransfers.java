@@ -52,6 +52,18 @@ final class StateTransfers implements Snapshots {
   }
 
   @Override
+  public boolean hasRoomToGoOn(int partition, long bytes, long excessBytes) {
+    return node.space.hasRoomToLearn(0)
+        || (bytes < node.partition(partition).storedBytes()
+            && node.space.hasRoomToShrink(excessBytes));
+  }
+
+  @Override
+  public boolean hasRoomToSpare(long allBytes) {
+    return node.space.hasRoomToSpare(allBytes);
+  }
+
+  @Override
   public void reserve(long allBytes) {
     node.engine.reserve(allBytes);
   }

@@ -29,7 +29,8 @@ final class Assembler {
 
   /** Hears how the import goes. Nothing follows a failure or the end. */
   interface Listener {
-    void onImported(long bytes);
+    /** So many more bytes have come. The import has {@link Snapshots.Import#savedBytes} in all. */
+    void onImported(long bytes, long savedBytes);
 
     /** The import has taken a piece of an earlier attempt. */
     void onResumed();
@@ -139,7 +140,7 @@ final class Assembler {
       listener.onResumed();
     }
     reusedBytes += reused;
-    listener.onImported(bytes + reused);
+    listener.onImported(bytes + reused, target.savedBytes());
     if (next != null && !stopped) {
       next.run();
     }

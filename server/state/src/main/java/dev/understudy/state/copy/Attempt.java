@@ -53,7 +53,7 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
     }
     var fetch = new CopyMessage.Fetch(transfer.partition, transfer.minIndex, transfer.urgent);
     Snapshots.Held held =
-        transfer.withoutDifference.contains(source)
+        transfer.wantsWhole || transfer.withoutDifference.contains(source)
             ? null
             : copies.snapshots.held(transfer.partition);
     wantsDifference = held != null;
@@ -108,9 +108,15 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
   }
 
   @Override
-  public void onImported(long bytes) {
+  public void onImported(long bytes, long savedBytes) {
     transfer.importedBytes += bytes;
-    requestTurn();
+    transfer.savedBytes = savedBytes;
+    if (copies.hasSpaceToGoOn(transfer)) {
+      requestTurn();
+    } else {
+      transfer.onOutgrown(offeredBytes());
+      onFailed("the disk has no room for the rest of it");
+    }
   }
 
   @Override
@@ -140,14 +146,19 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
   /** The base is 0 for a whole state. */
   private void onOffer(CopyMessage.Offer offered, long baseIndex) {
     offer = offered;
+    transfer.isDifference = baseIndex != 0;
     copies.onOffered(offeredBytes());
     if (isBefore(transfer.minIndex)) {
       onFailed("its state is too old");
-    } else if (!copies.findSpace(transfer, offeredBytes())) {
+    } else if (!copies.findSpace(transfer, transfer.neededFor(offeredBytes()))) {
       onFailed("the disk has no room for it");
     } else {
-      boolean keeps = transfer.transferredBytes > 0 || !copies.isBrief(offeredBytes());
-      transfer.spool.open(keeps, () -> onSpoolOpen(offered, baseIndex));
+      boolean keeps =
+          !transfer.hasOutgrown()
+              && (transfer.transferredBytes > 0 || !copies.isBrief(offeredBytes()));
+      transfer.spool.open(
+          () -> keeps && copies.snapshots.hasRoomToSpare(copies.admittedBytes),
+          () -> onSpoolOpen(offered, baseIndex));
     }
   }
 

@@ -204,9 +204,19 @@ public final class Copies {
     }
     env.reached("copy: the disk has no room for it");
     if (admittedBytes == bytes) {
-      transfer.onTroubleHere();
+      transfer.onNoRoom();
     }
     return false;
+  }
+
+  /**
+   * An offer is only an estimate: rows may take more here than in their sender's files. Beyond it a
+   * copy goes on for as long as the disk has room.
+   */
+  boolean hasSpaceToGoOn(Transfer transfer) {
+    long excessBytes = transfer.storedBytes() - transfer.admittedBytes;
+    return excessBytes <= 0
+        || snapshots.hasRoomToGoOn(transfer.partition, transfer.storedBytes(), excessBytes);
   }
 
   /** A large state counts at once, and is forgotten gradually. */

@@ -27,6 +27,16 @@ public interface Snapshots {
     return hasRoomFor(allBytes);
   }
 
+  /** Whether a copy may go on that has taken so much, which is so much more than was offered. */
+  default boolean hasRoomToGoOn(int partition, long bytes, long excessBytes) {
+    return true;
+  }
+
+  /** Whether there is room for files that nothing needs, beside imports that take so much. */
+  default boolean hasRoomToSpare(long allBytes) {
+    return true;
+  }
+
   /** The copies that have been found room now take so much, which nothing else may use. */
   default void reserve(long allBytes) {}
 
@@ -140,6 +150,11 @@ public interface Snapshots {
 
     /** How much it has taken from its {@link #piecesAtHand} so far. */
     default long reusedBytes() {
+      return 0;
+    }
+
+    /** How much less than its blocks it has taken on the disk so far. */
+    default long savedBytes() {
       return 0;
     }
 

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +38,7 @@ final class Spool {
   private long indexedBytes;
   private long endBytes;
   private long ballastBytes;
-  private boolean keeps;
+  private BooleanSupplier keeps = () -> false;
   private long syncedBytes;
 
   /** Counts closings, after which work that is under way is dropped. */
@@ -51,9 +52,9 @@ final class Spool {
   /**
    * Opens the file and learns what it holds, up to its first bad record.
    *
-   * @param keepsMore whether what arrives is to be added
+   * @param keepsMore whether what has just arrived is to be added
    */
-  void open(boolean keepsMore, Runnable done) {
+  void open(BooleanSupplier keepsMore, Runnable done) {
     keeps = keepsMore;
     file = env.disk().open(name, Disk.Lane.BULK);
     indexNext(closings, done);
@@ -76,7 +77,7 @@ final class Spool {
   }
 
   void append(List<byte[]> pieces, long ballastSoFar, Completion done) {
-    if (!keeps) {
+    if (!keeps.getAsBoolean()) {
       env.atEndOfTurn(() -> done.onComplete(null));
       return;
     }

@@ -46,6 +46,20 @@ final class Transfer {
   /** How far this attempt has come in the state. */
   long importedBytes;
 
+  /** How much less than that it has taken on the disk. */
+  long savedBytes;
+
+  /** Whether the last offer was of a difference. */
+  boolean isDifference;
+
+  /** Whether a difference has found no room. The whole state may be smaller, and replaces more. */
+  boolean wantsWhole;
+
+  /** The last offer that outgrew the disk's room, and how much more it had taken by then. */
+  private long outgrownBytes;
+
+  private long excessBytes;
+
   private final Copies copies;
   private final Environment env;
   private Runnable done = () -> {};
@@ -138,7 +152,35 @@ final class Transfer {
     troubledNanos = env.nanos() - troubledSinceNanos;
   }
 
+  long storedBytes() {
+    return importedBytes - savedBytes;
+  }
+
+  /** What an offer will take at least, so that no attempt fills the disk only to fail again. */
+  long neededFor(long offeredBytes) {
+    double share = Math.min(1, offeredBytes / (double) Math.max(1, outgrownBytes));
+    return offeredBytes + (long) (share * excessBytes);
+  }
+
+  boolean hasOutgrown() {
+    return excessBytes > 0;
+  }
+
+  void onOutgrown(long offeredBytes) {
+    outgrownBytes = offeredBytes;
+    excessBytes = storedBytes() - offeredBytes;
+    onNoRoom();
+  }
+
+  /** The next attempt gets the room of what has been kept, and asks for the other kind of copy. */
+  void onNoRoom() {
+    onTroubleHere();
+    spool.delete();
+    wantsWhole = isDifference;
+  }
+
   void onStarted(long total, long alreadyBytes, boolean resuming) {
+    savedBytes = 0;
     refusals = 0;
     totalBytes = total;
     importedBytes = alreadyBytes;
@@ -209,7 +251,7 @@ final class Transfer {
           "the resumed copy of partition %d is complete: %d bytes, of which this boot fetched %d"
               .formatted(partition, importedBytes, transferredBytes));
     }
-    copies.snapshots.onImported(importedBytes);
+    copies.snapshots.onImported(storedBytes());
     copies.onFinished(this);
     done.run();
   }

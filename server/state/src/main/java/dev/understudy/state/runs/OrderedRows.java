@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class OrderedRows {
   public static final String DISORDER = "its rows are out of order";
 
-  private final RunBuilder builder;
+  private RunBuilder builder;
   private final byte[] prefix;
   private byte[] groupKey = {};
   private byte @Nullable [] lastKey;
@@ -23,8 +23,8 @@ public final class OrderedRows {
     this.builder = builder;
   }
 
-  /** Names the group of the rows that follow, perhaps once more. */
-  void group(byte[] name) {
+  /** Names the group of the rows that follow, perhaps once more. Returns whether it is new. */
+  boolean group(byte[] name) {
     byte[] key = GroupKeys.of(name);
     int order = Arrays.compareUnsigned(key, groupKey);
     if (order < 0) {
@@ -34,6 +34,12 @@ public final class OrderedRows {
       groupKey = key;
       lastKey = null;
     }
+    return order > 0;
+  }
+
+  /** The present group must have no rows yet. */
+  void goOnIn(RunBuilder next) {
+    builder = next;
   }
 
   /** It keeps the key. */

@@ -20,6 +20,7 @@ import dev.understudy.state.runs.file.RunList;
 import dev.understudy.state.runs.file.StoreManifest;
 import dev.understudy.state.runs.file.StoreOpening;
 import dev.understudy.state.runs.file.StoredRuns;
+import dev.understudy.state.runs.file.Tier;
 import dev.understudy.state.runs.repair.RunRepair;
 import dev.understudy.state.runs.repair.Scrubber;
 import dev.understudy.state.work.ProcessDamage;
@@ -210,6 +211,7 @@ public final class RunEngine implements Engine {
     return RunImport.ofOneShard(
         this,
         blocks,
+        true,
         (from, stored, done) -> {
           catalog.list(from, stored, () -> {});
           from.endOnceListed(() -> install(from, stored, built), done);
@@ -304,19 +306,31 @@ public final class RunEngine implements Engine {
 
   /** What one step of a merge writes. */
   public long pieceBytes() {
+    return pieceBytesWith(0);
+  }
+
+  /** The same once the store has so much more. */
+  long pieceBytesWith(long moreBytes) {
     if (!catalog.hasPieces()) {
       return Long.MAX_VALUE;
     }
-    return MergeRule.pieceBytes(catalog.storeBytes(), spaceReclaimer.freeBytes(), hasTinyPieces);
+    return MergeRule.pieceBytes(
+        catalog.storeBytes() + moreBytes, spaceReclaimer.freeBytes(), hasTinyPieces);
   }
 
   /**
-   * A store that fits in the caches has no cold blocks, and merges that are behind have no time.
+   * Whether a rewrite of those tiers compresses. Room is counted in stored bytes, so what has been
+   * compressed must stay so. Merges that are behind have no time to begin with it.
    */
-  public boolean compresses() {
+  public boolean compresses(List<Tier> tiers, boolean isCold) {
+    return tiers.stream().anyMatch(Tier::isCompressed)
+        || (isCold && outgrowsCacheWith(0) && !hasManyRuns());
+  }
+
+  /** A store that fits in the caches has no cold blocks to compress. */
+  boolean outgrowsCacheWith(long moreBytes) {
     return catalog.hasPieces()
-        && catalog.plainBytes() / workers.size() > host.settings().cacheBytes()
-        && !hasManyRuns();
+        && (catalog.plainBytes() + moreBytes) / workers.size() > host.settings().cacheBytes();
   }
 
   RunWorker workerOf(int partition) {

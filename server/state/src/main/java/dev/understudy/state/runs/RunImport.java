@@ -3,14 +3,10 @@ package dev.understudy.state.runs;
 import static dev.understudy.env.Completion.orFail;
 
 import dev.understudy.env.Completion;
-import dev.understudy.env.Disk.Lane;
 import dev.understudy.env.Environment;
-import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.machine.Position;
-import dev.understudy.state.runs.file.RunBuilder;
-import dev.understudy.state.runs.file.RunOutput;
 import dev.understudy.state.runs.file.StoredRuns;
 import dev.understudy.state.runs.shipping.FileImport;
 import dev.understudy.state.snapshot.SnapshotReader;
@@ -29,9 +25,15 @@ public final class RunImport implements Snapshots.Import {
   private final Environment env;
   private final Blocks blocks;
   private final Ending<List<StoredRuns>> ending;
-  private final RunOutput output;
+  private final ImportFiles output;
   private List<byte[]> waiting = new ArrayList<>();
   private int waitingBytes;
+
+  /** How much the blocks that it has worked through have, and how much less they take. */
+  private long takenBytes;
+
+  private long savedBytes;
+
   private boolean working;
   private @Nullable IOException failed;
 
@@ -47,10 +49,10 @@ public final class RunImport implements Snapshots.Import {
   /** Takes apart the blocks of a copy. */
   public interface Blocks {
     /** This and the next run on the bulk worker, and all others on the loop. */
-    void read(byte[] block, RunBuilder into);
+    void read(byte[] block, ImportFiles into);
 
     /** Comes after the last block. */
-    default void end(RunBuilder builder, long hour) {}
+    default void end(ImportFiles files) {}
 
     /** The copy, once its runs are synced. It is listed in this turn. */
     List<StoredRuns> shards() throws IOException;
@@ -68,14 +70,19 @@ public final class RunImport implements Snapshots.Import {
   }
 
   public RunImport(RunEngine engine, Blocks blocks, Ending<List<StoredRuns>> ending) {
+    this(engine, blocks, true, ending);
+  }
+
+  private RunImport(
+      RunEngine engine, Blocks blocks, boolean isCut, Ending<List<StoredRuns>> ending) {
     this.engine = engine;
     this.blocks = blocks;
     this.ending = ending;
     env = engine.host.env();
-    output = new RunOutput(env, engine.catalog, Lane.BULK, new Encoder(0));
+    output = new ImportFiles(engine, isCut);
   }
 
-  /** The blocks are those of one snapshot. */
+  /** The blocks are those of one snapshot, and become one run. */
   public static RunImport ofPartition(
       RunEngine engine,
       int partition,
@@ -83,13 +90,15 @@ public final class RunImport implements Snapshots.Import {
       boolean isShared,
       Ending<StoredRuns> ending) {
     return ofOneShard(
-        engine, new SnapshotBlocks(engine.host, partition, position, isShared), ending);
+        engine, new SnapshotBlocks(engine.host, partition, position, isShared), false, ending);
   }
 
-  static RunImport ofOneShard(RunEngine engine, Blocks blocks, Ending<StoredRuns> ending) {
+  static RunImport ofOneShard(
+      RunEngine engine, Blocks blocks, boolean isCut, Ending<StoredRuns> ending) {
     return new RunImport(
         engine,
         blocks,
+        isCut,
         (from, made, done) -> {
           if (made.size() != 1) {
             done.onComplete(new IOException("the snapshot ends early"));
@@ -112,6 +121,11 @@ public final class RunImport implements Snapshots.Import {
   @Override
   public long reusedBytes() {
     return files == null ? 0 : files.reusedBytes();
+  }
+
+  @Override
+  public long savedBytes() {
+    return savedBytes;
   }
 
   @Override
@@ -139,24 +153,19 @@ public final class RunImport implements Snapshots.Import {
     working = true;
     List<byte[]> taken = waiting;
     waiting = new ArrayList<>();
+    takenBytes += waitingBytes;
+    output.expect(waitingBytes);
     waitingBytes = 0;
     besideLoop(
-        () -> taken.forEach(block -> blocks.read(block, output.builder)),
-        this::writeIfWorthIt,
+        () -> taken.forEach(block -> blocks.read(block, output)),
+        () -> output.write(false, unlessEnded(this::onWorked)),
         this::onWorked);
-  }
-
-  private void writeIfWorthIt() {
-    if (output.builder.output().length() < Snapshots.BLOCK_BYTES / 4) {
-      onWorked(null);
-    } else {
-      output.write(false, unlessEnded(this::onWorked));
-    }
   }
 
   private void onWorked(@Nullable IOException failure) {
     working = false;
     failed = failure;
+    savedBytes = takenBytes - output.bytes();
     work();
     Runnable next = afterWork;
     afterWork = null;
@@ -177,10 +186,9 @@ public final class RunImport implements Snapshots.Import {
       afterWork = () -> finish(done);
       return;
     }
-    long hour = engine.hour();
     Runnable written = () -> complete(done);
     besideLoop(
-        () -> blocks.end(output.builder, hour),
+        () -> blocks.end(output),
         () -> output.write(true, unlessEnded(orFail(written, done))),
         done);
   }

@@ -39,6 +39,8 @@ public final class RunWorker implements WorkQueue.Batches {
   /** A memtable is frozen at up to twice this age, so deletions reach the files of an idle node. */
   private static final long AGE_NANOS = 30_000_000_000L;
 
+  private static final long AGED_PART_NANOS = 1_000_000_000;
+
   final Host host;
   final WorkQueue queue;
   final CallHost callHost;
@@ -213,9 +215,12 @@ public final class RunWorker implements WorkQueue.Batches {
   }
 
   private void freezeOldest(long wantedBytes, long changedByNanos) {
-    changed
-        .oldest(wantedBytes, changedByNanos, each -> !each.track.isAside() && isWorthFreezing(each))
-        .forEach(this::freeze);
+    oldest(wantedBytes, changedByNanos).forEach(this::freeze);
+  }
+
+  private List<Layers> oldest(long wantedBytes, long changedByNanos) {
+    return changed.oldest(
+        wantedBytes, changedByNanos, each -> !each.track.isAside() && isWorthFreezing(each));
   }
 
   private void onBatch(List<FrozenMemtable> frozen, boolean full, boolean hasChanges) {
@@ -234,7 +239,21 @@ public final class RunWorker implements WorkQueue.Batches {
 
   private void age() {
     agingIsDue = false;
-    queue.add(() -> freezeOldest(roomBytes / 4, nowNanos - AGE_NANOS));
+    freezeAged(env.nanos() - AGE_NANOS);
+  }
+
+  /** It goes a part at a time, since writes would wait if all were frozen at once. */
+  private void freezeAged(long changedByNanos) {
+    queue.add(
+        () -> {
+          freezeOldest(roomBytes / 4 - frozenBytes, changedByNanos);
+          return !oldest(1, changedByNanos).isEmpty();
+        },
+        hasMore -> {
+          if (hasMore && !engine.writeFailures.isPresent()) {
+            env.schedule(AGED_PART_NANOS, () -> freezeAged(changedByNanos));
+          }
+        });
   }
 
   /** The filter has every group that is changed by work given from now on. */

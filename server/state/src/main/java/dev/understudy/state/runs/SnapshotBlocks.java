@@ -4,12 +4,14 @@ import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.ids.RequestIds;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.runs.block.KeyRange;
 import dev.understudy.state.runs.block.SharedKeys;
 import dev.understudy.state.runs.file.Positions;
 import dev.understudy.state.runs.file.Run;
 import dev.understudy.state.runs.file.RunBuilder;
 import dev.understudy.state.runs.file.RunList;
 import dev.understudy.state.runs.file.StoredRuns;
+import dev.understudy.state.runs.file.Tier;
 import dev.understudy.state.snapshot.SnapshotReader;
 import java.io.IOException;
 import java.util.List;
@@ -22,9 +24,11 @@ public final class SnapshotBlocks implements RunImport.Blocks {
   private final Position position;
   private final boolean isShared;
   private final SnapshotReader reader;
-  private @Nullable OrderedRows rows;
+  private @Nullable Open open;
   private boolean hasAddedIds;
-  private @Nullable Run made;
+  private @Nullable Tier made;
+
+  private record Open(OrderedRows rows, ImportedPieces pieces) {}
 
   SnapshotBlocks(Host host, int partition, Position position, boolean isShared) {
     this.host = host;
@@ -44,22 +48,34 @@ public final class SnapshotBlocks implements RunImport.Blocks {
   }
 
   @Override
-  public void read(byte[] block, RunBuilder builder) {
-    OrderedRows open =
-        rows == null
-            ? new OrderedRows(
-                builder, isShared ? SharedKeys.prefixOf(partition) : SharedKeys.NO_PREFIX)
-            : rows;
-    rows = open;
+  public void read(byte[] block, ImportFiles files) {
+    Open to = open == null ? begin(files) : open;
+    open = to;
     reader.add(
         block,
         0,
         block.length,
         (name, count, size) -> {
-          addIds(builder);
-          open.group(name);
-          return open::row;
+          addIds(files.builder());
+          if (to.rows.group(name)) {
+            to.pieces.betweenGroups(isFirst -> endRun(files, isFirst));
+            to.rows.goOnIn(files.builder());
+          }
+          return to.rows::row;
         });
+  }
+
+  private Open begin(ImportFiles files) {
+    byte[] prefix = isShared ? SharedKeys.prefixOf(partition) : SharedKeys.NO_PREFIX;
+    return new Open(
+        new OrderedRows(files.builder(), prefix), new ImportedPieces(files, KeyRange.START));
+  }
+
+  private Run endRun(ImportFiles files, boolean isFirst) {
+    byte[] ids = isFirst && !isShared ? reader.idsSoFar() : new byte[0];
+    Run run = files.builder().endRun(ids, 0, 0, files.hour());
+    run.throughIndex = isShared ? 0 : position.index();
+    return run;
   }
 
   /** A snapshot has them before its rows, and so has a shared run. */
@@ -71,16 +87,16 @@ public final class SnapshotBlocks implements RunImport.Blocks {
   }
 
   @Override
-  public void end(RunBuilder builder, long hour) {
-    if (rows != null) {
+  public void end(ImportFiles files) {
+    if (open != null) {
       byte[] ids = reader.ids();
       if (ids.length > 0) {
         // Malformed ids are refused now, and not at the partition's first write.
         RequestIds.decode(ids, host.settings().idWindowMillis());
       }
-      addIds(builder);
-      made = rows.end(isShared ? new byte[0] : ids, hour);
-      made.throughIndex = isShared ? 0 : position.index();
+      addIds(files.builder());
+      open.rows.endGroup();
+      made = new Tier(open.pieces.end(KeyRange.END, isFirst -> endRun(files, isFirst)));
     }
   }
 
@@ -89,7 +105,8 @@ public final class SnapshotBlocks implements RunImport.Blocks {
     if (made == null) {
       throw new IOException("the snapshot ends early");
     }
-    return List.of(new StoredRuns(Positions.of(partition, position), isShared, RunList.of(made)));
+    return List.of(
+        new StoredRuns(Positions.of(partition, position), isShared, new RunList(List.of(made))));
   }
 
   @Override

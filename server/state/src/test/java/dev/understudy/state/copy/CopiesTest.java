@@ -68,6 +68,52 @@ class CopiesTest {
   }
 
   @Test
+  void aSpoolTakesNoRoomThatItsCopyNeeds() {
+    source.states.put(1, state);
+    target.roomBytes = 20 * MB;
+    target.fetch(1, false, source);
+    assertCopied(state, state.length, state.length);
+    assertTrue(target.mostTakenBytes <= target.roomBytes, target.mostTakenBytes + " bytes");
+  }
+
+  @Test
+  void aSpoolGoesIfTheNextAttemptFindsNoRoomBesideIt() {
+    source.states.put(1, state);
+    target.fetch(1, false, source);
+    awaitHalf();
+    target.machine.powerLoss();
+    target.roomBytes = 20 * MB;
+    target.start();
+    target.fetch(1, false, source);
+    assertCopied(state, state.length, state.length);
+  }
+
+  @Test
+  void aCopyThatOutgrowsItsOfferAndTheDiskStopsOnceAndWaitsForRoom() {
+    source.states.put(1, state);
+    source.understatement = 8;
+    target.roomBytes = 10 * MB;
+    target.fetch(1, false, source);
+    world.runFor(Duration.ofMinutes(1));
+    assertEquals(List.of(), target.finished);
+    assertEquals(Set.of(), target.machine.drive().list().keySet());
+    assertTrue(target.imports <= 2, target.imports + " imports");
+
+    target.roomBytes = 100 * MB;
+    assertCopied(state, state.length, 3L * state.length);
+  }
+
+  @Test
+  void theWholeStateComesIfADifferenceFindsNoRoom() {
+    source.states.put(1, state);
+    source.difference = new byte[30 * MB];
+    target.hasOlderState = true;
+    target.roomBytes = 20 * MB;
+    target.fetch(1, false, source);
+    assertCopied(state, state.length, state.length);
+  }
+
+  @Test
   void aDamagedSpoolCostsOnlyATransfer() {
     source.states.put(1, state);
     target.fetch(1, false, source);

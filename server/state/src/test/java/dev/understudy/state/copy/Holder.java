@@ -3,6 +3,8 @@ package dev.understudy.state.copy;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.World;
 import dev.understudy.env.Completion;
+import dev.understudy.protocol.EntryId;
+import dev.understudy.protocol.LogSummary;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.wire.Switchboard;
@@ -24,6 +26,21 @@ final class Holder implements Snapshots, Observer {
   long index = 10;
   long copiedBytes;
   int openExports;
+
+  /** How many times its offer a state is. */
+  int understatement = 1;
+
+  /** For the spools and the import that is under way. */
+  long roomBytes = Long.MAX_VALUE;
+
+  long mostTakenBytes;
+  int imports;
+
+  /** What it sends to whoever has an older state, and whether it has one itself. */
+  byte @Nullable [] difference;
+
+  boolean hasOlderState;
+  private long importedBytes;
   private final CopySettings settings;
   private final long ballastBytes;
   private @Nullable Copies copies;
@@ -37,6 +54,7 @@ final class Holder implements Snapshots, Observer {
 
   void start() {
     var env = machine.start();
+    importedBytes = 0;
     copies =
         new Copies(env, new Switchboard(env, 1, Member.NOBODY), this, settings, ballastBytes, this);
   }
@@ -59,19 +77,61 @@ final class Holder implements Snapshots, Observer {
     copiedBytes += bytes;
   }
 
+  private long freeBytes() {
+    long spooled = machine.drive().list().values().stream().mapToLong(Long::longValue).sum();
+    mostTakenBytes = Math.max(mostTakenBytes, spooled + importedBytes);
+    return roomBytes - spooled - importedBytes;
+  }
+
+  @Override
+  public boolean hasRoomFor(long bytes) {
+    return bytes <= freeBytes();
+  }
+
+  @Override
+  public boolean hasRoomToSpare(long allBytes) {
+    return hasRoomFor(allBytes);
+  }
+
+  @Override
+  public boolean hasRoomToGoOn(int partition, long bytes, long excessBytes) {
+    return hasRoomFor(0);
+  }
+
+  @Override
+  public @Nullable Held held(int partition) {
+    return hasOlderState
+        ? new Held(new LogSummary(List.of(new LogSummary.Run(1, 1)), 1), new EntryId(1, 1))
+        : null;
+  }
+
+  @Override
+  public boolean keepsChangesFor(int partition, long minIndex, Held held) {
+    return difference != null;
+  }
+
+  @Override
+  public void exportDifference(
+      int partition, long minIndex, Held held, Consumer<@Nullable Export> then) {
+    then.accept(new Frozen(Objects.requireNonNull(difference), 1));
+  }
+
   @Override
   public void export(int partition, long minIndex, Consumer<@Nullable Export> then) {
     byte[] state = states.get(partition);
-    then.accept(state == null || index < minIndex ? null : new Frozen(state));
+    then.accept(state == null || index < minIndex ? null : new Frozen(state, 0));
   }
 
   @Override
   public Import startImport(int partition, long atIndex, long term) {
+    imports++;
     ByteArrayOutputStream built = new ByteArrayOutputStream();
     return new Import() {
       @Override
       public void add(byte[] block, Completion done) {
         built.writeBytes(block);
+        importedBytes += block.length;
+        freeBytes();
         done.onComplete(null);
       }
 
@@ -82,15 +142,19 @@ final class Holder implements Snapshots, Observer {
       }
 
       @Override
-      public void abandon() {}
+      public void abandon() {
+        importedBytes -= built.size();
+      }
     };
   }
 
   private final class Frozen implements Export {
     private final byte[] state;
+    private final long baseIndex;
     private int at;
 
-    Frozen(byte[] state) {
+    Frozen(byte[] state, long baseIndex) {
+      this.baseIndex = baseIndex;
       this.state = state;
       openExports++;
     }
@@ -107,7 +171,12 @@ final class Holder implements Snapshots, Observer {
 
     @Override
     public long estimatedBytes() {
-      return state.length;
+      return state.length / understatement;
+    }
+
+    @Override
+    public long baseIndex() {
+      return baseIndex;
     }
 
     @Override

@@ -22,6 +22,7 @@ import dev.understudy.state.rows.Changes;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -35,6 +36,9 @@ final class PieceRig implements Host.Events {
   static final int ROWS = 100;
   static final int ROW_BYTES = 1000;
   static final long PAYLOAD_BYTES = (long) USERS * ROWS * ROW_BYTES;
+
+  private static final String[] WORDS =
+      "see you at the station tomorrow after work did anyone bring lunch".split(" ", -1);
 
   final World world;
   final Machine machine;
@@ -68,6 +72,15 @@ final class PieceRig implements Host.Events {
     byte[] bytes = new byte[ROW_BYTES];
     new SplittableRandom(seed).nextBytes(bytes);
     return bytes;
+  }
+
+  static byte[] text(long seed) {
+    Random random = new Random(seed);
+    StringBuilder text = new StringBuilder();
+    while (text.length() < ROW_BYTES) {
+      text.append(WORDS[random.nextInt(WORDS.length)]).append(' ');
+    }
+    return text.toString().getBytes(StandardCharsets.UTF_8);
   }
 
   void change(Consumer<Changes> change) {

@@ -18,29 +18,15 @@ import dev.understudy.protocol.wire.Levels;
 import dev.understudy.state.runs.block.GroupKeys;
 import dev.understudy.state.runs.block.KeyRange;
 import dev.understudy.state.runs.file.Piece;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
-import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a large partition rewrites, how much room that needs, and how much its rows take. */
 class PiecesTest {
-  private static final String[] WORDS =
-      "see you at the station tomorrow after work did anyone bring lunch".split(" ", -1);
-
   private final PieceRig rig = new PieceRig(new World(1), Levels.THIRD);
-
-  private static byte[] text(long seed) {
-    Random random = new Random(seed);
-    StringBuilder text = new StringBuilder();
-    while (text.length() < PieceRig.ROW_BYTES) {
-      text.append(WORDS[random.nextInt(WORDS.length)]).append(' ');
-    }
-    return text.toString().getBytes(StandardCharsets.UTF_8);
-  }
 
   private void fillAndSettle() {
     rig.fill(PieceRig::noise);
@@ -151,7 +137,7 @@ class PiecesTest {
 
   @Test
   void coldTextTakesUnderHalfOfItsBytes() {
-    rig.fill(PiecesTest::text);
+    rig.fill(PieceRig::text);
     long rows = rig.checksum();
 
     rig.world.runFor(ofHours(25));
@@ -164,9 +150,25 @@ class PiecesTest {
   }
 
   @Test
+  void aMergeThatIsBehindUnpacksNothing() {
+    rig.fill(PieceRig::text);
+    rig.world.runFor(ofHours(25));
+    rig.machine.slowBlockingReads(ofMillis(30).toNanos());
+    boolean wasBehind = false;
+
+    for (int step = 0; step < 2 * USERS; step++) {
+      rig.write(step * 7 % USERS, seed -> PieceRig.text(~seed));
+      wasBehind |= rig.engine.hasManyRuns();
+      assertFalse(rig.state.shard.runs().lowest().hasAny(run -> run.savedBytes == 0));
+    }
+
+    assertTrue(wasBehind);
+  }
+
+  @Test
   void belowTheThirdLevelItWritesWhatEarlierReleasesReadAndThenConverts() {
     PieceRig old = new PieceRig(rig.world, Levels.SECOND);
-    old.fill(PiecesTest::text);
+    old.fill(PieceRig::text);
     old.world.runFor(ofHours(25));
     assertEquals(1, old.machine.drive().read(StoreFiles.LIST)[Integer.BYTES]);
     assertEquals(1, old.state.shard.runs().pieces().size());
@@ -175,7 +177,7 @@ class PiecesTest {
     old.machine.powerLoss();
     old.level = Levels.THIRD;
     old.start();
-    old.write(0, PiecesTest::text);
+    old.write(0, PieceRig::text);
     long rows = old.checksum();
     old.world.runFor(ofHours(25));
     assertTrue(old.storedBytes() < PAYLOAD_BYTES / 2);
@@ -185,7 +187,7 @@ class PiecesTest {
     old.level = Levels.FIRST;
     old.start();
     assertEquals(rows, old.checksum());
-    old.write(0, PiecesTest::text);
+    old.write(0, PieceRig::text);
     old.world.runFor(ofMinutes(2));
     assertEquals(3, old.machine.drive().read(StoreFiles.LIST)[Integer.BYTES]);
   }

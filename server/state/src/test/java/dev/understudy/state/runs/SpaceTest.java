@@ -24,6 +24,7 @@ import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.Changes;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -192,6 +193,18 @@ class SpaceTest implements Host.Events {
     world.runFor(ofMinutes(2));
 
     assertTrue(storedBytes() < full / 5, storedBytes() + " of " + full);
+  }
+
+  @Test
+  void allOfAnIdleWorkersChangesReachTheFilesWithinAboutAMinute() {
+    List<RunState> states =
+        IntStream.range(0, 200).mapToObj(each -> engine.attach(each, Position.EMPTY)).toList();
+    states.forEach(
+        state -> change(state.partition, changes -> changes.put(GROUP, GROUP, noise(5000))));
+
+    world.runFor(ofSeconds(70));
+
+    assertEquals(0, states.stream().filter(state -> state.storedBytes() == 0).count());
   }
 
   @Test

@@ -56,7 +56,7 @@ final class Merge {
   }
 
   Step nextStep() {
-    boolean compresses = engine.compresses() && MergeRule.isCold(isLowest, inputBytes);
+    boolean compresses = engine.compresses(tiers, MergeRule.isCold(isLowest, inputBytes));
     var style =
         new RunBuilder.Style(isLowest, compresses, isLowest ? null : shard.cacheFor(inputBytes));
     return new Step(engine.pieceBytes(), style);

@@ -155,7 +155,7 @@ public final class MergeRule {
 
   /**
    * The tiers of such a merge. So many of the newest stay apart from the others for an absent
-   * replica, unless the deadline for erasing or the disk's space demands all.
+   * replica, unless the deadline for erasing, a large delete or the disk's space demands all.
    */
   static List<Tier> choose(
       long limitBytes, int partition, List<Tier> tiers, int apart, Conditions now) {
@@ -166,8 +166,9 @@ public final class MergeRule {
         || upper.stream().anyMatch(tier -> tier.hasAny(now::isStale))) {
       return tiers.subList(0, dueBelow(limitBytes, partition, tiers, now));
     }
-    // The older tiers give their room back first, since that may be enough.
-    boolean needsRoom = wastesRoom(tiers, now);
+    // The older tiers give their room back first, since that may be enough. Only samples count:
+    // a busy queue has many deletions, but of rows that the older tiers never had.
+    boolean needsRoom = shrinks(tiers, appraisedAsDead(tiers)) || wastesRoom(tiers, now);
     int due =
         dueAmong(
             limitBytes,
@@ -246,20 +247,33 @@ public final class MergeRule {
       above += tier.treeBytes();
     }
     long lowestBytes = lowest.treeBytes();
-    long deleted = Math.max(deletedFromLast(tiers), appraisedAsDead(tiers));
     double place = ((partition * 0x9E3779B9) >>> 16) / 65_536.0;
     return above >= (LEAST_LOWEST_FACTOR + LOWEST_FACTOR_SPREAD * place) * lowestBytes
-        || deleted - above >= SHRINKING_SHARE * lowestBytes
+        || shrinks(tiers, deadBytes(tiers))
         || wastesRoom(tiers, now);
   }
 
+  private static boolean shrinks(List<Tier> tiers, long deadBytes) {
+    return deadBytes - bytesOnLast(tiers)
+        >= SHRINKING_SHARE * tiers.get(tiers.size() - 1).treeBytes();
+  }
+
   private static boolean wastesRoom(List<Tier> tiers, Conditions now) {
-    if (now.spareShare == Double.POSITIVE_INFINITY) {
-      return false;
+    return now.spareShare != Double.POSITIVE_INFINITY
+        && Math.max(bytesOnLast(tiers), deadBytes(tiers))
+            >= now.spareShare * tiers.get(tiers.size() - 1).treeBytes();
+  }
+
+  private static long bytesOnLast(List<Tier> tiers) {
+    long bytes = 0;
+    for (Tier tier : tiers.subList(0, tiers.size() - 1)) {
+      bytes += tier.treeBytes();
     }
-    long above = tiers.subList(0, tiers.size() - 1).stream().mapToLong(Tier::treeBytes).sum();
-    long deleted = Math.max(deletedFromLast(tiers), appraisedAsDead(tiers));
-    return Math.max(above, deleted) >= now.spareShare * tiers.get(tiers.size() - 1).treeBytes();
+    return bytes;
+  }
+
+  private static long deadBytes(List<Tier> tiers) {
+    return Math.max(deletedFromLast(tiers), appraisedAsDead(tiers));
   }
 
   /** An estimate. The tiers must be a shard's newest. */

@@ -6,6 +6,8 @@ import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.state.ids.RequestIds;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.runs.ImportFiles;
+import dev.understudy.state.runs.ImportedPieces;
 import dev.understudy.state.runs.OrderedRows;
 import dev.understudy.state.runs.RunEngine;
 import dev.understudy.state.runs.RunImport;
@@ -80,21 +82,29 @@ public final class DifferenceBlocks implements RunImport.Blocks {
       this.isShared = isShared;
     }
 
+    KeyBound startOf(int partition) {
+      return isShared ? SharedKeys.startOf(partition) : KeyRange.START;
+    }
+
+    KeyBound endOf(int partition) {
+      return isShared ? SharedKeys.startOf(partition + 1) : KeyRange.END;
+    }
+
     /** A list of runs without bounds is the quickest to read. */
     Tier tier() {
       return pieces.size() == 1 ? Tier.of(pieces.get(0).run()) : new Tier(pieces);
     }
   }
 
-  /** Partitions that follow one another and have one target share a run. */
+  /** Partitions that follow one another and have one target share their runs. */
   private static final class Stretch {
     final Target target;
-    final int firstPartition;
+    final ImportedPieces pieces;
     long deletions;
 
-    Stretch(Target target, int firstPartition) {
+    Stretch(Target target, ImportedPieces pieces) {
       this.target = target;
-      this.firstPartition = firstPartition;
+      this.pieces = pieces;
     }
   }
 
@@ -130,7 +140,7 @@ public final class DifferenceBlocks implements RunImport.Blocks {
   }
 
   @Override
-  public void read(byte[] block, RunBuilder builder) {
+  public void read(byte[] block, ImportFiles files) {
     for (Decoder in = new Decoder(block); in.remaining() > 0; ) {
       DifferenceRecord kind = DifferenceRecord.read(in);
       require(
@@ -139,21 +149,23 @@ public final class DifferenceBlocks implements RunImport.Blocks {
       switch (kind) {
         case HEAD -> {
           readHead(in);
-          builder.style = new RunBuilder.Style(floors.size() == 0, false, null);
+          RunBuilder builder = files.builder();
+          builder.style =
+              new RunBuilder.Style(floors.size() == 0, builder.style.compresses(), null);
         }
-        case PARTITION -> beginPartition(in.getVarInt(), builder);
+        case PARTITION -> beginPartition(in.getVarInt(), files);
         case IDS -> {
           int length = in.getCount();
           require(group == null, OrderedRows.DISORDER);
           ids.putRaw(block, in.skip(length), length);
         }
-        case GROUP -> beginGroup(in.getBytes(), builder);
+        case GROUP -> beginGroup(in.getBytes(), files);
         case END -> {
-          endPartition(null, builder);
+          endPartition(null, files);
           require(partitionsLeft == 0, "it lacks a partition");
           hasEnded = true;
         }
-        default -> readItem(kind, in, builder);
+        default -> readItem(kind, in, files.builder());
       }
     }
   }
@@ -207,13 +219,16 @@ public final class DifferenceBlocks implements RunImport.Blocks {
         || (earlier.index() < later.index() && earlier.term() <= later.term());
   }
 
-  private void beginPartition(int number, RunBuilder builder) {
+  private void beginPartition(int number, ImportFiles files) {
     Target target = targetOfPartition.get(number);
     if (target == null || number <= partition || endOf(number).equals(floors.positionOf(number))) {
       throw new MalformedException("partition " + number + " is out of order");
     }
-    endPartition(target, builder);
-    stretch = stretch == null ? new Stretch(target, number) : stretch;
+    endPartition(target, files);
+    stretch =
+        stretch == null
+            ? new Stretch(target, new ImportedPieces(files, target.startOf(number)))
+            : stretch;
     partition = number;
     partitionsLeft--;
   }
@@ -223,37 +238,44 @@ public final class DifferenceBlocks implements RunImport.Blocks {
   }
 
   /** The run ends too, unless the next partition has the same target. */
-  private void endPartition(@Nullable Target next, RunBuilder builder) {
+  private void endPartition(@Nullable Target next, ImportFiles files) {
     Stretch open = stretch;
     if (open == null) {
       return;
     }
-    endGroup(builder);
+    endGroup(files.builder());
     group = null;
     byte[] own = ids.toBytes();
-    ids.clear();
     if (own.length > 0) {
       // Malformed ids are refused now, and not at the partition's first write.
       RequestIds.decode(own, idWindowMillis);
     }
     if (next != open.target) {
-      boolean isShared = open.target.isShared;
-      // The deadline for erasing counts from the deletion, and not from its arrival.
-      Run run = builder.endRun(isShared ? new byte[0] : own, open.deletions, 0, oldestHour);
-      run.throughIndex = isShared ? 0 : endOf(partition).index();
-      KeyRange range =
-          new KeyRange(SharedKeys.startOf(open.firstPartition), SharedKeys.startOf(partition + 1));
-      open.target.pieces.add(new Piece(run, range));
+      open.target.pieces.addAll(
+          open.pieces.end(open.target.endOf(partition), isFirst -> endRun(files, isFirst)));
       stretch = null;
     }
+    ids.clear();
   }
 
-  private void beginGroup(byte[] key, RunBuilder builder) {
+  private Run endRun(ImportFiles files, boolean isFirst) {
+    Stretch open = Objects.requireNonNull(stretch);
+    boolean isShared = open.target.isShared;
+    byte[] own = isFirst && !isShared ? ids.toBytes() : new byte[0];
+    // The deadline for erasing counts from the deletion, and not from its arrival.
+    Run run = files.builder().endRun(own, open.deletions, 0, oldestHour);
+    run.throughIndex = isShared ? 0 : endOf(partition).index();
+    open.deletions = 0;
+    return run;
+  }
+
+  private void beginGroup(byte[] key, ImportFiles files) {
     KeyBound next = KeyBound.before(key);
     require(
         stretch != null && next.compareTo(group == null ? KeyRange.START : group) > 0,
         OrderedRows.DISORDER);
-    endGroup(builder);
+    endGroup(files.builder());
+    Objects.requireNonNull(stretch).pieces.betweenGroups(isFirst -> endRun(files, isFirst));
     group = next;
     itemsEnd = KeyRange.START;
   }

@@ -60,6 +60,11 @@ public final class DifferenceImport implements Snapshots.Import {
   }
 
   @Override
+  public long savedBytes() {
+    return rows == null ? 0 : rows.savedBytes();
+  }
+
+  @Override
   public void finish(Completion done) {
     whenReady(ready -> ready.finish(notingMisfits(done)), done);
   }

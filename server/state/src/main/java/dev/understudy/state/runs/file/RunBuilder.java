@@ -233,7 +233,8 @@ public final class RunBuilder {
     runChecksum.reset();
   }
 
-  private long position() {
+  /** The file's length, once all that has been made is written. */
+  public long position() {
     return outAt + out.wholeLength();
   }
 

@@ -18,10 +18,10 @@ public final class RunOutput {
   private static final long UNSYNCED_BYTES = 4 << 20;
 
   public final RunBuilder builder;
+  public final RunFile file;
   private final Environment env;
   private final Catalog catalog;
   private final Lane lane;
-  private final RunFile file;
   private final Parity parity = new Parity();
   private @Nullable DiskFile opened;
   private @Nullable DiskFile openedParity;

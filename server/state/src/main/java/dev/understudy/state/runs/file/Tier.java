@@ -97,6 +97,11 @@ public final class Tier {
     return false;
   }
 
+  /** Whether it would grow if it were written plain. */
+  public boolean isCompressed() {
+    return hasAny(run -> run.savedBytes > 0);
+  }
+
   /** Without the request ids at the ends of its runs. */
   public long treeBytes() {
     long sum = 0;

@@ -192,7 +192,7 @@ public final class RunRepair implements Snapshots {
                   readable.under(fetched.rows),
                   range,
                   Long.MAX_VALUE,
-                  RunBuilder.Style.PLAIN_LOWEST,
+                  new RunBuilder.Style(true, engine.compresses(runs.tiers, false), null),
                   engine.hour())
               .only(
                   (run, group, item) -> run == rows || !lost.holes.cover(group, item),

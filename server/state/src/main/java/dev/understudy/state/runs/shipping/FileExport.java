@@ -160,8 +160,8 @@ public final class FileExport implements Snapshots.Export {
       parts.add(new Whole(piece));
       return;
     }
-    var style = new RunBuilder.Style(isLowest, isLowest && engine.compresses(), null);
     RunList alone = new RunList(List.of(new Tier(List.of(piece))));
+    var style = new RunBuilder.Style(isLowest, engine.compresses(alone.tiers, isLowest), null);
     PieceRewrite rewrite =
         new PieceRewrite(shard, alone, piece.range(), Long.MAX_VALUE, style, engine.hour());
     parts.add(new Rebuilt(shard, rewrite, () -> rewrite.made));

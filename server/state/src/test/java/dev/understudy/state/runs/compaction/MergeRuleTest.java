@@ -76,6 +76,16 @@ class MergeRuleTest {
   }
 
   @Test
+  void aLargeDeleteDoesNotWaitForAnAbsentReplica() {
+    List<Tier> runs = List.of(run(20, 900), run(1000, 0));
+    Run lowest = runs.get(1).pieces.get(0).run();
+    lowest.deadBytes = 100;
+    assertEquals(List.of(), MergeRule.choose(Long.MAX_VALUE, 1, runs, 1, ROOMY));
+    lowest.deadBytes = 900;
+    assertEquals(runs, MergeRule.choose(Long.MAX_VALUE, 1, runs, 1, ROOMY));
+  }
+
+  @Test
   void deletionsThatAnErasureLeavesLowestAreMergedAway() {
     RunFile file = new RunFile(1);
     Run.Tally tally = new Run.Tally(1, 0, 0, 0, true);
