@@ -26,6 +26,7 @@ public final class Drive {
   private final List<Flip> unreadFlips = new ArrayList<>(0);
   private Runnable onDamageRead = () -> {};
   private boolean spoilsNextBlockingRead;
+  private long blockingReadBytes;
   private long sizeBytes;
   private long ballastBytes;
   private long foreignBytes;
@@ -220,8 +221,14 @@ public final class Drive {
     unreadFlips.clear();
   }
 
+  /** How much workers and read threads have asked for. */
+  public long blockingReadBytes() {
+    return blockingReadBytes;
+  }
+
   /** As a worker reads it. A missing file is empty. */
   byte[] readBlocking(String name, long position, int length) {
+    blockingReadBytes += length;
     StoredFile file = files.files.get(name);
     if (file == null || position + length > file.length()) {
       return file == null ? new byte[0] : file.read(position, length);

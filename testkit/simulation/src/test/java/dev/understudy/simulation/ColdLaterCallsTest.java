@@ -77,6 +77,34 @@ class ColdLaterCallsTest {
   }
 
   @Test
+  void deliveriesThatWaitForTheDiskLeaveColdCallersTheirRoom() {
+    Duration access = Duration.ofMillis(300);
+    BoundService service = Services.bind(Post.InAStore.class);
+    try (HeapRig rig = HeapRig.onDisks(service, 270)) {
+      List<String> keys = IntStream.range(0, 2700).mapToObj(number -> "k" + number).toList();
+      keys.stream()
+          .map(key -> rig.send("take", key, "warm", "x".repeat(3000)))
+          .toList()
+          .forEach(taken -> rig.world.await(taken::isDone, Duration.ofMinutes(1)));
+      rig.call("take", COLD, "warm", "x".repeat(3000));
+      rig.state = rig.state.withCacheBytes(2 << 20);
+      cool(rig, service);
+      rig.slowStores(Duration.ZERO);
+      // This opens each partition, and leaves its other keys cold.
+      IntStream.range(0, 2000).forEach(number -> rig.call("take", "other" + number, "warm", "x"));
+      rig.slowStores(access);
+      rig.call("send", "other0", keys, "second");
+      rig.world.runFor(access.multipliedBy(2));
+      long began = rig.world.nanos();
+
+      assertEquals(1, ((List<?>) rig.call("taken", COLD)).size());
+
+      long reads = (rig.world.nanos() - began) / access.toNanos();
+      assertTrue(reads < 4, "it took as long as " + reads + " reads");
+    }
+  }
+
+  @Test
   void aTimer() {
     BoundService service = Services.bind(Bell.InAStore.class);
     try (HeapRig rig = HeapRig.onDisks(service, PARTITIONS)) {

@@ -56,8 +56,8 @@ public final class CallHost {
   /** What the calls that are running have read, in whole steps. */
   final AtomicLong readBytes = new AtomicLong();
 
-  /** What the {@link ParkedCalls} hold, with the blocks that are being fetched for them. */
-  final AtomicLong parkedBytes = new AtomicLong();
+  /** What callers' {@link ParkedCalls} hold, with the blocks that are being fetched for them. */
+  private final AtomicLong parkedBytes = new AtomicLong();
 
   /** The calls that were revoked and still run. Another like them would only strand a thread. */
   final List<RowCall> strays = new ArrayList<>(0);
@@ -72,6 +72,7 @@ public final class CallHost {
   final Slots<CallToWrite> lastQueuedWrites = new Slots<>();
 
   final FetchedCalls fetched;
+  final LargeFetches largeFetches;
   public final StagedRuns stagedRuns;
   final CheckedStates checkedStates = new CheckedStates();
 
@@ -104,6 +105,7 @@ public final class CallHost {
     limits = host.settings().calls();
     reloads = host.service().reloads();
     fetched = new FetchedCalls(queue);
+    largeFetches = new LargeFetches(queue, parkingBytes());
     stagedRuns =
         new StagedRuns(
             host.env(), host.observer(), queue, host.settings().writeBackBytes() / STAGED_SHARE);
@@ -159,8 +161,22 @@ public final class CallHost {
 
   /** A call whose rows have been fetched in part gets more, or that work would be lost. */
   boolean hasRoomToPark(boolean hasBegun) {
+    return parkedBytes.get() < (hasBegun ? 2 : 1) * parkingBytes();
+  }
+
+  private long parkingBytes() {
     long cacheShare = Math.max(LEAST_PARKED_BYTES, host.settings().cacheBytes() / 4);
-    return parkedBytes.get() < (hasBegun ? 2 : 1) * Math.min(MOST_PARKED_BYTES, cacheShare);
+    return Math.min(MOST_PARKED_BYTES, cacheShare);
+  }
+
+  /**
+   * Timers, messages and jobs are never refused here, so they would take all of the callers' room.
+   * The node has bounded their bytes, and a partition's have one fetch at a time.
+   */
+  void countParked(Line line, long moreBytes) {
+    if (!line.equals(Line.SYSTEM)) {
+      parkedBytes.addAndGet(moreBytes);
+    }
   }
 
   /** Past half of the limit, the rest is kept for partitions that hold nothing. */

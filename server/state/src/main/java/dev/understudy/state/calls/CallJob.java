@@ -226,7 +226,7 @@ abstract class CallJob extends StoreJob {
       onOutcome(Runner.NO_ROOM);
       return;
     }
-    calls.shared.parkedBytes.addAndGet(CallHost.FETCH_BYTES);
+    calls.shared.countParked(line(), CallHost.FETCH_BYTES);
     if (misses == 0 && calls.shared.descendingMethods.contains(method())) {
       missed.expectDescent();
     }
@@ -327,7 +327,7 @@ abstract class CallJob extends StoreJob {
       calls.parked().onSentBack(this, own);
       return;
     }
-    calls.shared.parkedBytes.addAndGet(own == null ? 0 : -CallHost.FETCH_BYTES);
+    calls.shared.countParked(line(), own == null ? 0 : -CallHost.FETCH_BYTES);
     deliver();
   }
 

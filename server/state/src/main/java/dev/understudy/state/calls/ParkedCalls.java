@@ -104,7 +104,8 @@ final class ParkedCalls {
     if (miss != null) {
       queue.resumedTogether = 1;
       queue.awaited += 2;
-      miss.fetch(
+      shared.largeFetches.fetch(
+          miss,
           () -> {
             job.endWaitForDisk();
             shared.fetched.add(() -> onFetched(job, miss, queue));
@@ -123,20 +124,21 @@ final class ParkedCalls {
   }
 
   private void onFetched(CallJob job, Miss miss, Queue queue) {
-    shared.parkedBytes.addAndGet(-CallHost.FETCH_BYTES);
+    shared.countParked(job.line(), -CallHost.FETCH_BYTES);
     job.onFetched(miss);
     queue.fetched = miss.heldBytes() < MOST_SHARED_BYTES ? miss : null;
     queue.onAwaited();
+    shared.largeFetches.onResumed(miss);
   }
 
   private void park(CallJob job) {
     job.parkedBytes = CALL_BYTES + job.request.length() + job.fetchedBytes();
-    shared.parkedBytes.addAndGet(job.parkedBytes);
+    shared.countParked(job.line(), job.parkedBytes);
     job.onParked();
   }
 
   private boolean resume(CallJob job, Queue from) {
-    shared.parkedBytes.addAndGet(-job.parkedBytes);
+    shared.countParked(job.line(), -job.parkedBytes);
     boolean isResumed = job.tryResume(from, from.fetched);
     if (isResumed) {
       shared.fetched.onResumed();
@@ -155,7 +157,7 @@ final class ParkedCalls {
     queues.clear();
     for (CallJob job : all) {
       shared.host.env().reached("a term ends while a call waits for the disk");
-      shared.parkedBytes.addAndGet(-job.parkedBytes);
+      shared.countParked(job.line(), -job.parkedBytes);
       job.onAbandoned();
     }
   }

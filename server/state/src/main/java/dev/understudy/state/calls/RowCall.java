@@ -32,6 +32,9 @@ abstract class RowCall extends Invocation implements CallScope.Call {
   /** Each deleted range slows the disk store's reads for a while, so short ones go row by row. */
   private static final int SHORT_RANGE_ROWS = 64;
 
+  /** Finding a range's rows reads their values, so it is not short if those have more. */
+  private static final int SHORT_RANGE_VALUE_BYTES = 256 << 10;
+
   /** Such rows do not count towards a call's limit, so they get some of a frame's spare room. */
   private static final int MOST_SHORT_RANGE_BYTES = 1 << 20;
 
@@ -322,9 +325,15 @@ abstract class RowCall extends Invocation implements CallScope.Call {
     try {
       enter();
       List<byte[]> keys = new ArrayList<>();
-      group
-          .latest()
-          .ascend(from, to, (key, value) -> keys.add(key) && keys.size() <= SHORT_RANGE_ROWS);
+      // On a nearly full disk, what it frees lets the call write as much.
+      long[] leftBytes = {growth == null ? SHORT_RANGE_VALUE_BYTES : Effect.MAX_CHANGE_BYTES};
+      Rows.Visitor whileShort =
+          (key, value) -> {
+            keys.add(key);
+            leftBytes[0] -= value.length;
+            return keys.size() <= SHORT_RANGE_ROWS && leftBytes[0] >= 0;
+          };
+      group.latest().ascend(from, to, whileShort);
       if (growth != null) {
         // Of a long range only the first rows count, since visiting all could take too long.
         keys.forEach(key -> growth.onChange(key, group.latest(key), null));
@@ -334,6 +343,7 @@ abstract class RowCall extends Invocation implements CallScope.Call {
         rowByRowBytes += ROW_BYTES + key.length;
       }
       if (keys.size() > SHORT_RANGE_ROWS
+          || leftBytes[0] < 0
           || shortRangeBytes + rowByRowBytes > MOST_SHORT_RANGE_BYTES) {
         record(group, from.length + to.length).deleteRange(group.name, from, to);
       } else {

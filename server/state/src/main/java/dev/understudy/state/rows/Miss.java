@@ -22,6 +22,11 @@ public abstract class Miss extends Error {
     return 0;
   }
 
+  /** How much the fetch may bring beyond a few small blocks. It never changes. */
+  public int largeBytes() {
+    return 0;
+  }
+
   /** Whether the fetch has met a block that it could not read. Another would most likely too. */
   public boolean hasFailed() {
     return false;

@@ -28,6 +28,7 @@ final class ColdRead extends Miss {
 
   private final Layers layers;
   private final List<Plan> plans = new ArrayList<>(1);
+  private final int largeBytes;
   private int partsLeft;
   private boolean hasFailed;
 
@@ -44,7 +45,13 @@ final class ColdRead extends Miss {
     }
   }
 
-  ColdRead(Layers layers, @Nullable FetchedBlocks blocks, Plan plan) {
+  /** One of the usual size, for no call. */
+  ColdRead(Layers layers, Plan plan) {
+    this(layers, null, plan, 0);
+  }
+
+  ColdRead(Layers layers, @Nullable FetchedBlocks blocks, Plan plan, int largeBytes) {
+    this.largeBytes = largeBytes;
     this.blocks = blocks;
     this.layers = layers;
     plans.add(plan);
@@ -85,6 +92,7 @@ final class ColdRead extends Miss {
       partsLeft++;
       start(
           plans.subList(first, Math.min(plans.size(), first + READS_IN_A_ROW)),
+          first == 0 ? largeBytes : 0,
           () -> {
             if (--partsLeft == 0) {
               worker.fetchingSince.remove(startNanos);
@@ -100,11 +108,17 @@ final class ColdRead extends Miss {
   }
 
   @Override
+  public int largeBytes() {
+    return largeBytes;
+  }
+
+  @Override
   public boolean hasFailed() {
     return hasFailed;
   }
 
-  private void start(List<Plan> part, Runnable done) {
+  /** The first of the part may read so much more than usual. */
+  private void start(List<Plan> part, int moreBytes, Runnable done) {
     Shard shard = layers.state.shard;
     Catalog catalog = shard.engine.catalog;
     List<Read> reads = new ArrayList<>(part.size());
@@ -117,7 +131,7 @@ final class ColdRead extends Miss {
     }
     Environment env = layers.worker.host.env();
     env.offloadRead(
-        () -> makeAll(reads),
+        () -> makeAll(reads, moreBytes),
         isSound -> {
           hasFailed |= !isSound;
           for (Read read : reads) {
@@ -130,11 +144,14 @@ final class ColdRead extends Miss {
   }
 
   /** Returns whether all were sound. After a failure it makes no more. */
-  private boolean makeAll(List<Read> reads) {
-    for (Read read : reads) {
-      CachedReader reader = layers.worker.readers.take(true);
+  private boolean makeAll(List<Read> reads, int moreBytes) {
+    for (int i = 0; i < reads.size(); i++) {
+      long mostBytes = FetchedBlocks.USUAL_FETCH_BYTES + (i == 0 ? moreBytes : 0L);
+      CachedReader reader = layers.worker.readers.take(true).upTo(mostBytes);
       try {
-        read.work.accept(blocks == null ? reader : reader.filling(blocks));
+        reads.get(i).work.accept(blocks == null ? reader : reader.filling(blocks));
+      } catch (CachedReader.Uncached beyondItsLimit) {
+        // If the call does need that block, its next miss asks for the room.
       } catch (DiskStore.Failure forTheCallToFind) {
         return false;
       } finally {

@@ -26,7 +26,7 @@ final class DeletedRange {
 
   /** It is for the loop. */
   void measure() {
-    new ColdRead(group.layers, null, StoredGroup.planOf(group, this::count)).fetch(this::onCounted);
+    new ColdRead(group.layers, StoredGroup.planOf(group, this::count)).fetch(this::onCounted);
   }
 
   private void onCounted() {

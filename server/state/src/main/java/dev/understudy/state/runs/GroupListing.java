@@ -41,7 +41,7 @@ record GroupListing(Layers layers, byte[] prefix, int limit) {
     try {
       return inRuns(layers.runs, reader.directory);
     } catch (CachedReader.Uncached uncached) {
-      throw layers.missFor(this::readIn);
+      throw layers.missFor(uncached, this::readIn);
     } catch (DiskStore.Failure failure) {
       layers.failure = failure;
       throw failure;

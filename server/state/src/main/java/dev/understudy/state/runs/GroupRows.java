@@ -139,7 +139,7 @@ final class GroupRows implements Rows, RowCache.Group {
       }
       return value;
     } catch (CachedReader.Uncached uncached) {
-      throw layers.missFor(StoredGroup.row(this, row.key()));
+      throw layers.missFor(uncached, StoredGroup.row(this, row.key()));
     } catch (DiskStore.Failure failure) {
       layers.failure = failure;
       throw failure;
@@ -301,7 +301,7 @@ final class GroupRows implements Rows, RowCache.Group {
       int more = Math.max(Math.max(1, rows), worker.likelyRows(descending) - rows);
       // A fetch sees no memtable, so it begins beyond what those have deleted.
       KeyBound from = (items == null ? start : items.far).copy();
-      throw layers.missFor(StoredGroup.rows(this, from, limit, descending, more));
+      throw layers.missFor(uncached, StoredGroup.rows(this, from, limit, descending, more));
     } catch (DiskStore.Failure failure) {
       layers.failure = failure;
       throw failure;

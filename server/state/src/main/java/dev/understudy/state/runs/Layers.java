@@ -130,7 +130,9 @@ public final class Layers implements StoreCalls.Backing, Groups {
           newest ->
               new ColdRead.Read(
                   newest.runsWithIdsOf(partition),
-                  reader -> newest.idsOf(partition, reader.directory)));
+                  reader -> newest.idsOf(partition, reader.directory)),
+          // The ids of all partitions have a share of the heap to themselves.
+          Integer.MAX_VALUE);
     }
   }
 
@@ -218,8 +220,7 @@ public final class Layers implements StoreCalls.Backing, Groups {
   public void fetchAhead(byte[] name) {
     if (name.length > 0 && name.length <= RowLimits.MAX_KEY_BYTES && worker.hasRoomToFetch()) {
       GroupRows group = new GroupRows(this, name);
-      new ColdRead(this, null, StoredGroup.rows(group, KeyRange.START, null, false, 1))
-          .fetch(() -> {});
+      new ColdRead(this, StoredGroup.rows(group, KeyRange.START, null, false, 1)).fetch(() -> {});
     }
   }
 
@@ -232,8 +233,9 @@ public final class Layers implements StoreCalls.Backing, Groups {
     return worker.readers.take(!mayMiss).using(fetched);
   }
 
-  ColdRead missFor(ColdRead.Plan plan) {
-    return new ColdRead(this, fetched == null ? new FetchedBlocks() : fetched, plan);
+  ColdRead missFor(CachedReader.Uncached uncached, ColdRead.Plan plan) {
+    FetchedBlocks blocks = fetched == null ? new FetchedBlocks() : fetched;
+    return new ColdRead(this, blocks, plan, blocks.onMiss(uncached));
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.understudy.env.BlockingReads;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.state.runs.GroupRoots;
 import dev.understudy.state.runs.file.Run;
+import dev.understudy.state.runs.file.RunFile;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * visitor may start another scan, or run aside, so each takes a reader of its own.
  */
 public final class CachedReader implements BlockSource {
-  private static final int ROOM_BYTES = 64 << 10;
+  static final int ROOM_BYTES = 64 << 10;
 
   /** A group's newest rows lie side by side with the blocks that lead to them. */
   private static final int STRETCH_BYTES = 12 << 10;
@@ -27,6 +28,9 @@ public final class CachedReader implements BlockSource {
   private final byte[] room = new byte[ROOM_BYTES];
   private int used;
   private boolean waits;
+
+  /** How much more it may take from the disk. */
+  private long leftBytes = Long.MAX_VALUE;
 
   /** Those of the call that it reads for, and whether it adds to them. */
   private @Nullable FetchedBlocks fetched;
@@ -47,12 +51,22 @@ public final class CachedReader implements BlockSource {
   public final BlockSource directory =
       (run, offset, length, plainLength) -> read(run, offset, length, plainLength, null);
 
-  /** A reader that does not wait has met a block that is not cached, while the disk is slow. */
+  /**
+   * A reader that does not wait has met a block that is not cached, while the disk is slow. Or a
+   * fetch has come to one that is beyond its limit.
+   */
   public static final class Uncached extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    private Uncached() {
+    /** The block's place, as {@link RunFile#placeOf} gives it, and the room that it takes. */
+    final long place;
+
+    final int bytes;
+
+    private Uncached(Run run, long offset, int bytes) {
       super(null, null, false, false);
+      place = RunFile.placeOf(run.file.number, offset);
+      this.bytes = bytes;
     }
   }
 
@@ -107,6 +121,12 @@ public final class CachedReader implements BlockSource {
     return using(blocks);
   }
 
+  /** Has it stop before a block that would take it beyond so much, until it is closed. */
+  public CachedReader upTo(long bytes) {
+    leftBytes = bytes;
+    return this;
+  }
+
   /** Whether the rows that it has read may be cached, since their blocks were. */
   public boolean hasReadOnlyCached() {
     return !hasReadPassing;
@@ -130,6 +150,9 @@ public final class CachedReader implements BlockSource {
       return held.block();
     }
     int roomBytes = Math.max(length, plainLength);
+    if (roomBytes > leftBytes) {
+      throw new Uncached(run, offset, roomBytes);
+    }
     boolean fits = roomBytes <= ROOM_BYTES - used;
     byte[] into = fits ? room : new byte[roomBytes];
     int at = fits ? used : 0;
@@ -139,8 +162,9 @@ public final class CachedReader implements BlockSource {
       return new Block(into, at, at + blockLength);
     }
     if (!waits && pool.cache.canHold(blockLength) && (direct != null || pool.reads.areSlow())) {
-      throw new Uncached();
+      throw new Uncached(run, offset, roomBytes);
     }
+    leftBytes -= roomBytes;
     if (direct == null || length > STRETCH_BYTES) {
       run.fill(pool.reads, offset, into, at, length);
     } else if (step == 0) {
@@ -198,6 +222,7 @@ public final class CachedReader implements BlockSource {
   /** Its blocks may no longer be used. One that is never closed is only garbage. */
   public void close() {
     used = 0;
+    leftBytes = Long.MAX_VALUE;
     fetched = null;
     isFetching = false;
     hasReadPassing = false;
