@@ -223,6 +223,10 @@ public final class Shard {
     StoredRuns next = new StoredRuns(stored.positions(), isShared, new RunList(tiers));
     engine.spaceReclaimer.onWritten(made == null ? 0 : made.bytes());
     become(next, List.of(), () -> engine.catalog.list(this, next, () -> {}));
+    if (tiersAboveFloors() > 0) {
+      // Those may hide most of the new run, and only a sample has them merged with it.
+      engine.garbageEstimator.consider(this);
+    }
   }
 
   /** Keeps what changes from now on apart from what it has stored, as long as it can. */

@@ -31,6 +31,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the disk store writes, and when it gives space back, with no log that asks for anything. */
@@ -149,9 +150,12 @@ class SpaceTest implements Host.Events {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theSpaceOfManyDeletedRowsReturnsWithinTwoMinutes(boolean asRange) {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void theSpaceOfManyDeletedRowsReturnsWithinTwoMinutes(boolean asRange, boolean isOneAway) {
     long full = fill();
+    if (isOneAway) {
+      engine.shards().forEach(Shard::addFloor);
+    }
     for (int partition = 0; partition < PARTITIONS; partition++) {
       change(
           partition,

@@ -163,12 +163,13 @@ public final class MergeRule {
     List<Tier> lower = tiers.subList(apart, tiers.size());
     if (upper.isEmpty()
         || lower.isEmpty()
-        || upper.stream().anyMatch(tier -> tier.hasAny(now::isStale))) {
+        || upper.stream().anyMatch(tier -> tier.hasAny(now::isStale))
+        // Only samples count. A busy queue has many deletions, but of rows that never lay lower.
+        || shrinks(tiers, appraisedAsDead(tiers))) {
       return tiers.subList(0, dueBelow(limitBytes, partition, tiers, now));
     }
-    // The older tiers give their room back first, since that may be enough. Only samples count:
-    // a busy queue has many deletions, but of rows that the older tiers never had.
-    boolean needsRoom = shrinks(tiers, appraisedAsDead(tiers)) || wastesRoom(tiers, now);
+    // The older tiers give their room back first, since that may be enough.
+    boolean needsRoom = wastesRoom(tiers, now);
     int due =
         dueAmong(
             limitBytes,
