@@ -497,14 +497,16 @@ class RegroupingTest {
 
   @Test
   void aLeaderWithoutAMajorityEndsNoLog() {
-    try (Story story = story(1200, 0)) {
-      story.await(() -> sizes(story).size() < 1200);
-      story.run(Duration.ofMillis(50));
+    try (Story story = story(3000, 0)) {
+      story.awaitEvent(Seen.sent(ReportMessage.End.class));
+      // The regroupings that were asked for are decided by then, and the next are not due.
+      story.run(Duration.ofMillis(150));
       long ends = story.count(Seen.sent(ReportMessage.End.class));
       List<Machine> followers =
           story.managers().stream()
               .filter(each -> story.count(Seen.sent(ReportMessage.End.class).on(each)) == 0)
               .toList();
+      assertEquals(2, followers.size());
       followers.forEach(Machine::pause);
 
       story.run(ofSeconds(3));
