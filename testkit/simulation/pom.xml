@@ -20,6 +20,7 @@
 
   <dependencies>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-emulator</artifactId></dependency>
+    <dependency><groupId>dev.understudy</groupId><artifactId>understudy-runtime</artifactId></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-node</artifactId></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-manager</artifactId></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-workload</artifactId></dependency>

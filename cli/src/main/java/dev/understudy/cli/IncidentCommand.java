@@ -75,6 +75,9 @@ final class IncidentCommand implements Callable<Integer> {
         System.err.println(
             "No member of partition " + partition + " answers, so its calls are missing.");
       }
+      if (calls.erasures() > 0) {
+        System.err.println("An operator has erased keys, which the scenario leaves out.");
+      }
       Scenario scenario = incident.toScenario(start, partitions.schema, calls);
       System.out.printf(
           "# Cluster %016x. The faults are inferred from the managers' history.%n",

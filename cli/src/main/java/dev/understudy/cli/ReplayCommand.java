@@ -4,6 +4,7 @@ import dev.understudy.api.ServiceException;
 import dev.understudy.cli.backup.storage.Storage;
 import dev.understudy.cli.replay.ArchivedStretch;
 import dev.understudy.cli.replay.NodeStretch;
+import dev.understudy.cli.replay.PartitionCounts;
 import dev.understudy.cli.replay.Replay;
 import dev.understudy.cli.replay.ReplayInput;
 import dev.understudy.cli.replay.ReplayedCall;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -93,6 +95,7 @@ final class ReplayCommand implements Callable<Integer> {
 
   private long writes;
   private long unchecked;
+  private PartitionCounts counts = PartitionCounts.any(0);
 
   @Override
   public Integer call() throws IOException {
@@ -116,6 +119,10 @@ final class ReplayCommand implements Callable<Integer> {
         source.backup != null
             ? new ArchivedStretch(source.backup, partition)
             : new NodeStretch(Objects.requireNonNull(source.directory), loop, partition)) {
+      List<String> keys =
+          Stream.of(key, read == null ? null : read.key(command)).filter(Objects::nonNull).toList();
+      counts = stretch.counts();
+      keys.forEach(this::requireOwn);
       Replay replay = new Replay(stretch, service);
       String range =
           "the state is at index %d, and the log ends at %d"
@@ -131,12 +138,29 @@ final class ReplayCommand implements Callable<Integer> {
       System.err.printf(
           "%,d writes agree with the log, and %,d could not be checked.%n",
           writes - unchecked, unchecked);
+      keys.forEach(this::requireOwn);
+      keys.stream()
+          .distinct()
+          .filter(each -> !counts.surelyHolds(each))
+          .forEach(
+              each ->
+                  System.err.printf(
+                      "Note: no replayed write shows that %s is a key of this partition. Ask `status --key`.%n",
+                      each));
       if (read != null) {
         ReplayedCall outcome = replay.read(command);
         System.out.println(Json.line(describe(read, outcome.status(), outcome.result())));
       }
     }
     return 0;
+  }
+
+  private void requireOwn(String named) {
+    if (counts.cannotHold(named)) {
+      throw new IllegalArgumentException(
+          "%s is not a key of partition %d: `status --key` names its own"
+              .formatted(named, partition));
+    }
   }
 
   private Predicate<Entry> chosen(Replay replay, String range) {
@@ -170,6 +194,7 @@ final class ReplayCommand implements Callable<Integer> {
           "request %s at entry %d calls a method that this version lacks"
               .formatted(Replay.idOf(write), entry.index()));
     }
+    counts = counts.with(method.key(call));
     if (key != null
         && !key.equals(method.key(call))
         && !(outcome.verdict() instanceof ReplayedCall.Differs)) {

@@ -1,6 +1,7 @@
 package dev.understudy.cli;
 
 import dev.understudy.cli.options.OutputOptions;
+import dev.understudy.process.code.FixedOrder;
 import dev.understudy.process.options.ServiceOptions;
 import dev.understudy.process.options.TuningOptions;
 import dev.understudy.process.support.Ranges;
@@ -9,6 +10,8 @@ import dev.understudy.settings.OtherBuild;
 import dev.understudy.simulation.Simulation;
 import dev.understudy.simulation.Subject;
 import dev.understudy.simulation.explore.Explorer;
+import dev.understudy.simulation.explore.SavedTrace;
+import dev.understudy.workload.report.Report;
 import dev.understudy.workload.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -92,6 +95,9 @@ final class SimCommand implements Callable<Integer> {
     if (workload == null) {
       service.requireNoLoneClasspath();
     }
+    if (!service.isInbox() || workload != null) {
+      fixOrders();
+    }
     Subject subject = subject();
     if (threads != null) {
       Ranges.require("--threads", threads, 1, 1024);
@@ -130,7 +136,21 @@ final class SimCommand implements Callable<Integer> {
                   .progress(System.err::println);
           return threads == null ? made : made.threads(threads);
         };
-    return output.print(tracing.run(simulation, actual.fleet().partitions()).report());
+    Report report = tracing.run(simulation, actual.fleet().partitions()).report();
+    if (file != null) {
+      SavedTrace.doubtOf(file, chosen, report).ifPresent(System.err::println);
+    }
+    return output.print(report);
+  }
+
+  private static void fixOrders() {
+    try {
+      FixedOrder.install();
+    } catch (IOException | LinkageError impossible) {
+      System.err.println(
+          "Note: a run that goes through Set.of or Map.of may not replay, since this JVM cannot fix their order: "
+              + impossible);
+    }
   }
 
   private Subject subject() {

@@ -66,6 +66,7 @@ final class SimExploration {
       long excusedLosses,
       long undecided,
       long unread,
+      Map<Long, List<String>> excuses,
       List<Saved> failures,
       Map<String, Long> coverage,
       List<String> neverReached,
@@ -103,11 +104,12 @@ final class SimExploration {
             .toList();
     Summary summary =
         new Summary(
-            failures.isEmpty(),
+            failures.isEmpty() && !explorer.hasJudgedNothing(findings),
             findings.seeds(),
             coverage.getOrDefault(Result.EXCUSED_LOSS, 0L),
             coverage.getOrDefault(Result.UNDECIDED, 0L),
             coverage.getOrDefault(Result.UNREAD, 0L),
+            findings.excuses(),
             failures,
             coverage,
             never,
@@ -142,6 +144,11 @@ final class SimExploration {
 
   private static String text(Summary summary) {
     StringBuilder text = new StringBuilder();
+    summary
+        .excuses()
+        .forEach(
+            (seed, all) ->
+                all.forEach(each -> text.append("seed " + seed + " EXCUSED: " + each + "\n")));
     Map<String, List<Saved>> kinds = new LinkedHashMap<>();
     summary
         .failures()
@@ -179,6 +186,9 @@ final class SimExploration {
     if (summary.failures().isEmpty()) {
       summary.neverReached().forEach(branch -> text.append("  never: " + branch + "\n"));
     }
+    if (!summary.ok() && summary.failures().isEmpty()) {
+      text.append("FAILED: the application's check has not passed in any seed\n");
+    }
     return text
         + "seeds: "
         + summary.seeds()
@@ -190,6 +200,8 @@ final class SimExploration {
         + summary.undecided()
         + ", not all read back: "
         + summary.unread()
+        + ", with excuses: "
+        + summary.excuses().size()
         + ", in "
         + summary.wallS()
         + " s";

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,6 +67,76 @@ class LoadWithLaterCallsTest {
               .exits(1);
       assertTrue(differing.contains("the logged order does not explain"), differing);
       cluster.run("load", scenario, "--service=Impl", "--classpath", hosted).exits(0);
+    } finally {
+      cluster.down();
+    }
+  }
+
+  private static final String CLUB =
+      """
+      import dev.understudy.api.*;
+      import dev.understudy.workload.load.*;
+      interface Club { @Write long join(@Key String key); DECLARED }
+      public class Impl implements Club, KeyState<Long> {
+        private final Outbox<Club> outbox;
+        private long size;
+        public Impl(Outbox<Club> outbox) { this.outbox = outbox; }
+        public long join(String key) { SENT; return ++size; }
+        public void note(String key) {}
+        public Long save() { return size; }
+        public void load(Long saved) { size = saved; }
+      }
+      """;
+
+  @Test
+  void aCallThatOnlyTheClustersVersionHasStopsNoLoad() throws Exception {
+    Path later =
+        Run.compile(
+            scratch,
+            CLUB.replace("DECLARED", "@Write void note(@Key String key);")
+                .replace("SENT", "outbox.send(it -> it.note(\"ledger\"))"));
+    Path earlier = Run.compile(scratch, CLUB.replace("DECLARED", "").replace("SENT", ""));
+    Path scenario =
+        Files.writeString(
+            scratch.resolve("load.toml"), "workload = { users = 3, rate = 20, duration = '1s' }");
+    OneNode cluster = new OneNode(scratch, "cluster");
+    try {
+      cluster.up("--service=Impl", "--classpath", later);
+      cluster.run("load", scenario, "--service=Impl", "--classpath", earlier).exits(0);
+    } finally {
+      cluster.down();
+    }
+  }
+
+  @Test
+  void aFixedKeyThatAnEarlierLoadHasWrittenIsUndecided() throws Exception {
+    Path classes =
+        Run.compile(
+            scratch,
+            """
+            import dev.understudy.api.*;
+            import dev.understudy.workload.load.*;
+            public class Impl implements Club, KeyState<Long> {
+              private long size;
+              public long join(String key) { return ++size; }
+              public Long save() { return size; }
+              public void load(Long saved) { size = saved; }
+              public static class Team implements Application<Club> {
+                public void act(Actor<Club> actor) { actor.service().join("team"); }
+              }
+            }
+            interface Club { @Write long join(@Key String key); }
+            """);
+    Path scenario =
+        Files.writeString(
+            scratch.resolve("load.toml"), "workload = { users = 3, rate = 20, duration = '1s' }");
+    OneNode cluster = new OneNode(scratch, "cluster");
+    try {
+      cluster.up("--service=Impl", "--classpath", classes);
+      cluster.run("call", "join", "team").exits(0);
+      cluster
+          .run("load", scenario, "--service=Impl", "--workload=Impl$Team", "--classpath", classes)
+          .refuses(1, "may hold earlier data. An empty key");
     } finally {
       cluster.down();
     }

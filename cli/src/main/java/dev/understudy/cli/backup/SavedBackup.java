@@ -151,6 +151,10 @@ public final class SavedBackup implements AutoCloseable {
   }
 
   /** Where a partition was saved. */
+  public int partitions() {
+    return manifest.parts().size();
+  }
+
   public Position position(int partition) {
     return saved(partition).position();
   }

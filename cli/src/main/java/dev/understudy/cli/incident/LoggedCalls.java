@@ -1,12 +1,14 @@
 package dev.understudy.cli.incident;
 
-import dev.understudy.cli.replay.Replay;
 import dev.understudy.process.support.Json;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.service.schema.Schema;
 import dev.understudy.service.schema.Signature;
+import dev.understudy.state.machine.Deliver;
+import dev.understudy.state.machine.EraseKey;
+import dev.understudy.state.machine.Fire;
 import dev.understudy.state.machine.SystemCommand;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -44,6 +46,7 @@ public final class LoggedCalls {
   private final TreeMap<Long, List<Integer>> takeovers = new TreeMap<>();
   private long keptBytes;
   private long seen;
+  private long erasures;
 
   record Logged(long wallMillis, long order, String op, String args, long distance) {
     /** The file escapes quotes and backslashes again, if there is an apostrophe. */
@@ -66,13 +69,17 @@ public final class LoggedCalls {
     if (entry.idRules() != null) {
       takeovers.computeIfAbsent(entry.wallMillis(), absent -> new ArrayList<>()).add(partition);
     }
-    if (write == null
-        || SystemCommand.isIn(write)
-        || !Replay.isCall(entry)
-        || (effect != null && effect.kind() != Effect.Kind.RAN)) {
+    if (write == null || (effect != null && effect.kind() != Effect.Kind.RAN)) {
       return;
     }
-    byte[] command = write.command();
+    erasures += SystemCommand.isIn(write, EraseKey.class) ? 1 : 0;
+    byte[] command = SystemCommand.callOf(entry);
+    // The emulated service sets its own timers, and sends its own messages.
+    if (command == null
+        || SystemCommand.isIn(write, Fire.class)
+        || SystemCommand.isIn(write, Deliver.class)) {
+      return;
+    }
     Signature method = schema.methodOf(command);
     String key = method.key(command);
     if (key.matches("\\w{1,60}")) {
@@ -90,8 +97,10 @@ public final class LoggedCalls {
               method.name(),
               Json.escaped(method.plainArguments(command)),
               distance);
-      kept.add(call);
-      keptBytes += call.bytes();
+      if (call.bytes() <= MOST_BYTES) {
+        kept.add(call);
+        keptBytes += call.bytes();
+      }
       while (keptBytes > MOST_BYTES) {
         keptBytes -= kept.remove().bytes();
       }
@@ -108,6 +117,11 @@ public final class LoggedCalls {
 
   public long seen() {
     return seen;
+  }
+
+  /** How many steps of an operator's erasures it has met, which a scenario cannot hold. */
+  public long erasures() {
+    return erasures;
   }
 
   List<Logged> inOrder() {

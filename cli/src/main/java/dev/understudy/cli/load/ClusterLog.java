@@ -18,6 +18,7 @@ import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.call.DroppedResults;
+import dev.understudy.service.schema.Schema;
 import dev.understudy.service.schema.Signature;
 import dev.understudy.simulation.check.MessageLedger;
 import dev.understudy.simulation.check.Verdicts;
@@ -37,6 +38,7 @@ import dev.understudy.workload.check.LoggedWrite;
 import dev.understudy.workload.check.Reruns;
 import dev.understudy.workload.history.History;
 import dev.understudy.workload.history.Request;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -79,6 +81,11 @@ final class ClusterLog implements Reruns, LogTail.Listener {
   private final long[] throughMillis;
 
   private final Set<Integer> lost = new HashSet<>();
+
+  /** The keys that have had a call which only a later version of the service has. */
+  private final Set<String> beyondTheModel = new HashSet<>();
+
+  private final Map<ByteBuffer, Schema> schemas = new HashMap<>();
 
   /** By the key that set the timer or sent the message, which may be none of the load's. */
   private final Map<String, List<Finding>> failedByOrigin = new TreeMap<>();
@@ -194,12 +201,12 @@ final class ClusterLog implements Reruns, LogTail.Listener {
         if (takesArrivals) {
           messages.addRan(partition, entry);
         }
-        entry.writes().forEach(this::addCall);
+        entry.writes().forEach(each -> addCall(each, schema));
       }
     }
   }
 
-  private void addCall(Entry entry) {
+  private void addCall(Entry entry, byte[] writersSchema) {
     Write write = Objects.requireNonNull(entry.write());
     Effect effect = Objects.requireNonNull(entry.effect());
     byte[] call = SystemCommand.callOf(entry);
@@ -208,7 +215,11 @@ final class ClusterLog implements Reruns, LogTail.Listener {
     }
     SystemCommand system = SystemCommand.in(write);
     Parcel.Message message = MessageLedger.messageOf(system);
-    Signature method = service.description().methodOf(call);
+    boolean isKnown = service.description().unknownIn(call) == null;
+    Signature method = (isKnown ? service.description() : decoded(writersSchema)).methodOf(call);
+    if (!isKnown) {
+      beyondTheModel.add(method.key(call));
+    }
     if (system != null && DroppedResults.is(effect.result())) {
       String origin =
           message == null ? method.key(call) : new String(message.from(), StandardCharsets.UTF_8);
@@ -225,6 +236,10 @@ final class ClusterLog implements Reruns, LogTail.Listener {
                 new Inputs(entry.wallMillis(), PartitionMachine.seedOf(entry, write), 0),
                 effect.result(),
                 system != null && isTimer ? system::claim : any -> true));
+  }
+
+  private Schema decoded(byte[] schema) {
+    return schemas.computeIfAbsent(ByteBuffer.wrap(schema), first -> Schema.decode(schema));
   }
 
   private void addFailed(String origin, Signature method, byte[] call, byte[] result) {
@@ -262,7 +277,8 @@ final class ClusterLog implements Reruns, LogTail.Listener {
 
   @Override
   public @Nullable List<LoggedWrite> logOf(String key) {
-    return lost.contains(Partitioning.partitionOf(key, throughMillis.length))
+    return beyondTheModel.contains(key)
+            || lost.contains(Partitioning.partitionOf(key, throughMillis.length))
         ? null
         : byKey.getOrDefault(key, List.of());
   }

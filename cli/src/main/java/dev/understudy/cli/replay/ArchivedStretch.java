@@ -63,6 +63,11 @@ public final class ArchivedStretch implements ReplayInput {
   }
 
   @Override
+  public PartitionCounts counts() {
+    return new PartitionCounts(partition, backup.partitions(), backup.partitions());
+  }
+
+  @Override
   public long lastIndex() {
     return backup.lastIndex(partition);
   }

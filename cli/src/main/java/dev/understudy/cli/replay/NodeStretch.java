@@ -129,6 +129,11 @@ public final class NodeStretch implements ReplayInput {
   }
 
   @Override
+  public PartitionCounts counts() {
+    return PartitionCounts.any(partition);
+  }
+
+  @Override
   public long lastIndex() {
     return sections == null ? loop.get(log()::lastIndex) : sections.lastIndex();
   }

@@ -9,7 +9,6 @@ import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Write;
 import dev.understudy.service.Service;
 import dev.understudy.service.call.DroppedResults;
-import dev.understudy.service.erasure.Fences;
 import dev.understudy.state.StateSettings;
 import dev.understudy.state.Stop;
 import dev.understudy.state.calls.CallLimits;
@@ -18,7 +17,6 @@ import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.mail.OutboxTable;
-import dev.understudy.state.rows.Changes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -200,18 +198,15 @@ public final class Replay {
       return apply(entry, NOT_RUN);
     }
     Effect ran = Objects.requireNonNull(runAsPrimary(List.of(entry)).get(0).effect());
-    return logged.matches(ran) || differsOnlyInFences(entry, logged, ran)
+    return logged.matches(ran) || differsOnlyInLayout(entry, logged, ran)
         ? apply(entry, SAME)
         : difference(ran, logged);
   }
 
-  /** Those depend on the release, and on parts of a request that are not logged. */
-  private static boolean differsOnlyInFences(Entry entry, Effect logged, Effect ran) {
+  private static boolean differsOnlyInLayout(Entry entry, Effect logged, Effect ran) {
     return logged.kind() == ran.kind()
         && Arrays.equals(logged.result(), ran.result())
-        && Arrays.equals(
-            Changes.outside(entry, Fences::areKeptIn),
-            Changes.outside(entry.withEffect(ran), Fences::areKeptIn));
+        && Deeds.of(entry).areThoseOf(Deeds.of(entry.withEffect(ran)));
   }
 
   private static ReplayedCall difference(Effect ran, Effect logged) {
@@ -219,7 +214,7 @@ public final class Replay {
         DroppedResults.is(ran.result())
             ? "crashes"
             : Arrays.equals(ran.result(), logged.result())
-                ? "changes other rows than it did in production"
+                ? "changes other rows than it did in production, or sends other messages"
                 : "gives another result than it did in production";
     return new ReplayedCall(ran.status(), ran.result(), new ReplayedCall.Differs(how, logged));
   }

@@ -14,6 +14,9 @@ public interface ReplayInput extends AutoCloseable {
   /** The state before the first entry. It is asked for once. */
   LiveState open(Host host) throws IOException;
 
+  /** As far as it knows before any entry is read. */
+  PartitionCounts counts();
+
   long lastIndex();
 
   /** Entries beyond this may have been replaced by another primary's. */

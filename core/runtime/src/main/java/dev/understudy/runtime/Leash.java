@@ -72,7 +72,7 @@ public final class Leash extends Thread implements LeftThread {
     }
   }
 
-  Leash(Runnable work, String name) {
+  public Leash(Runnable work, String name) {
     super(work, name);
     setDaemon(true);
   }

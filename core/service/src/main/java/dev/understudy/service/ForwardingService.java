@@ -1,7 +1,7 @@
 package dev.understudy.service;
 
 /** A service that has the methods of another, and says of a command what that one says. */
-interface ForwardingService extends Service {
+public interface ForwardingService extends Service {
   Service service();
 
   @Override

@@ -256,7 +256,8 @@ public final class Services {
     return bind(implementation, known);
   }
 
-  private static Class<?> interfaceOf(Class<?> implementation) {
+  /** The interface by which a service is known. */
+  public static Class<?> interfaceOf(Class<?> implementation) {
     List<Class<?>> found = new ArrayList<>();
     for (Class<?> type = implementation; type != null; type = type.getSuperclass()) {
       for (Class<?> candidate : type.getInterfaces()) {

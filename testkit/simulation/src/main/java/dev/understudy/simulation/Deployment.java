@@ -14,7 +14,9 @@ import dev.understudy.service.Versions;
 import dev.understudy.service.WrappedService;
 import dev.understudy.service.call.CallPeek;
 import dev.understudy.service.call.DroppedResults;
+import dev.understudy.service.erasure.Fences;
 import dev.understudy.service.rows.KeyedStore;
+import dev.understudy.service.schema.Schema;
 import dev.understudy.service.schema.UpgradeRules;
 import dev.understudy.simulation.audit.CallWatch;
 import dev.understudy.simulation.audit.ReadClockAudit;
@@ -23,6 +25,7 @@ import dev.understudy.simulation.check.SystemWrites;
 import dev.understudy.simulation.inboxes.MisbehavingService;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.state.rows.Changes;
 import dev.understudy.workload.check.Finding;
 import dev.understudy.workload.check.HostedMachine;
 import dev.understudy.workload.check.Reruns;
@@ -67,6 +70,10 @@ public final class Deployment implements Reruns {
   /** By seed, the results of the writes that have thrown. */
   private final Map<Long, byte[]> thrown = new ConcurrentHashMap<>();
 
+  /** For each loop that has started, whether it takes calls of all the latest version's methods. */
+  private final Map<Machine, Boolean> takesNewMethods = new ConcurrentHashMap<>();
+
+  private final Set<String> erasedKeys = ConcurrentHashMap.newKeySet();
   private final ReadClockAudit readClockAudit = new ReadClockAudit();
   private final SystemCalls systemCalls = new SystemCalls();
 
@@ -113,6 +120,7 @@ public final class Deployment implements Reruns {
   public Service service(Machine machine) {
     int own =
         machine.trueNanos() >= upgradeNanos.getOrDefault(machine.name(), Long.MAX_VALUE) ? 1 : 0;
+    takesNewMethods.put(machine, false);
     if (versions.get(own).usesStore()) {
       return hosted(own, machine);
     }
@@ -121,15 +129,38 @@ public final class Deployment implements Reruns {
   }
 
   private Service hosted(int version, Machine machine) {
-    Service code = versions.get(version);
+    Service code =
+        version == 0
+            ? versions.get(0)
+            : new SchemaWatch(
+                versions.get(version),
+                enabled -> takesNewMethods.put(machine, hasEveryMethod(enabled)));
     Service watched =
         records ? new WrappedService(code, store -> recorded(version, store, machine)) : code;
     return misbehaves ? MisbehavingService.of(watched) : watched;
   }
 
+  private boolean hasEveryMethod(Schema enabled) {
+    return latest().description().methods().stream()
+        .allMatch(method -> enabled.counterpart(method) != null);
+  }
+
+  /** Whether some running node still refuses, or puts off, the methods that an upgrade adds. */
+  boolean awaitsNewMethods() {
+    return !hasEveryMethod(versions.get(0).description())
+        && takesNewMethods.entrySet().stream()
+            .anyMatch(loop -> loop.getKey().isRunning() && !loop.getValue());
+  }
+
+  /** Whether a call cannot run yet, for that reason. */
+  boolean isEarly(byte[] call) {
+    return awaitsNewMethods() && versions.get(0).description().unknownIn(call) != null;
+  }
+
   /** Only an entry that was applied counts: a deposed primary may have run the same id in vain. */
   public void onApplied(int partition, Entry entry, long nanos) {
     entry.carried().forEach(each -> onApplied(partition, each, nanos));
+    noteErasure(entry);
     Write write = entry.write();
     if (write == null || !records) {
       return;
@@ -152,6 +183,24 @@ public final class Deployment implements Reruns {
               id -> ConcurrentHashMap.newKeySet(1))
           .add(new Applied(partition, new EntryId(entry.term(), entry.index()), inputs));
     }
+  }
+
+  private void noteErasure(Entry entry) {
+    byte[] call = isUsersOwn && entry.effect() != null ? SystemCommand.callOf(entry) : null;
+    if (call != null) {
+      Changes.forEachRow(
+          entry,
+          (group, name, row) -> {
+            if (Fences.areKeptIn(group)) {
+              erasedKeys.add(latest().description().methodOf(call).key(call));
+            }
+          });
+    }
+  }
+
+  @Override
+  public boolean mayHaveErased(String key) {
+    return erasedKeys.contains(key);
   }
 
   /**

@@ -26,4 +26,7 @@ public record Result(
 
   /** It also counts those that came to their end with keys that no client could read back. */
   public static final String UNREAD = "some key could not be read back";
+
+  /** And those in which an application's check has passed. */
+  public static final String CHECKED = "the application's check has passed";
 }

@@ -2,6 +2,7 @@ package dev.understudy.simulation;
 
 import dev.understudy.emulator.Clock;
 import dev.understudy.emulator.World;
+import dev.understudy.protocol.Partitioning;
 import dev.understudy.service.BoundService;
 import dev.understudy.settings.Tuning;
 import dev.understudy.simulation.audit.ProcessObserver;
@@ -17,16 +18,18 @@ import dev.understudy.workload.load.Load;
 import dev.understudy.workload.load.LoadDriver;
 import dev.understudy.workload.scenario.Fault;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The end of a run: the read-back, and the work that the cluster or an application still owes. */
 final class Settling {
   private static final Duration LIMIT = Duration.ofSeconds(30);
   private static final Duration PERIOD = Duration.ofMillis(100);
+  private static final String NO_END = "the check has not come to an end";
 
   private final @Nullable TimersOnce timers;
   final @Nullable EventReaders readers;
@@ -40,9 +43,12 @@ final class Settling {
   private final World world;
   private final ProcessObserver processObserver;
   private final ReachabilityTracker reachabilityTracker;
-  private final BoundService service;
+  private final BoundService latest;
   private final BooleanSupplier mustStop;
   private final BooleanSupplier wasDisturbed;
+
+  /** What was left unjudged, and why. */
+  final List<String> excuses = new ArrayList<>();
 
   Settling(
       Simulation options,
@@ -62,10 +68,10 @@ final class Settling {
     this.world = world;
     this.processObserver = processObserver;
     this.reachabilityTracker = reachabilityTracker;
-    this.service = service;
+
     this.mustStop = mustStop;
     this.wasDisturbed = wasDisturbed;
-    BoundService latest = Objects.requireNonNullElse(options.subject.nextVersion(), service);
+    latest = Objects.requireNonNullElse(options.subject.nextVersion(), service);
     timers = latest.description().hasDueWork() ? processObserver.checkers.expectTimers() : null;
     readers =
         latest.description().hasEvents()
@@ -80,8 +86,16 @@ final class Settling {
   }
 
   void run(Load load, Clients clients) {
-    if (load.isApplication() && !couldSettle()) {
-      load.excuseUnfinishedActions();
+    if (load.unfinishedActions() > 0) {
+      String unfinished = load.unfinishedActions() + " actions had not ended after 30 s";
+      if (isExcused(unfinished, obstacleTo(load))) {
+        load.excuseUnfinishedActions();
+      }
+    }
+    await(() -> !processObserver.deployment.awaitsNewMethods());
+    if (processObserver.deployment.awaitsNewMethods() && !mustStop()) {
+      excuses.add("the new methods could not all be called, since the upgrade has not ended");
+      load.readBackOnlyOldMethods();
     }
     if (messages != null) {
       awaitMessages(messages.ledger);
@@ -100,10 +114,58 @@ final class Settling {
     if (load.isApplication() && !mustStop()) {
       clients.begin(LoadDriver::check);
       world.runUntil(() -> mustStop() || clients.areDone(), SimulationRun.OVERTIME);
-      if (!couldSettle()) {
-        load.excuseFailedCheck();
+      if (!mustStop() && !load.hasPassedCheck()) {
+        judgeCheck(load);
       }
     }
+  }
+
+  private void judgeCheck(Load load) {
+    Optional<String> failure = load.failureOfCheck();
+    String obstacle = load.hasBegunCheck() ? obstacleTo(load) : "its client is out";
+    if (isExcused(failure.orElse(NO_END), obstacle)) {
+      load.excuseFailedCheck();
+    } else if (failure.isEmpty()) {
+      processObserver.verdicts.broken("application", -1, NO_END);
+    }
+  }
+
+  private boolean isExcused(String failure, @Nullable String obstacle) {
+    if (obstacle != null) {
+      excuses.add(failure + " (" + obstacle + ")");
+    }
+    return obstacle != null;
+  }
+
+  /** Names work of the application's that a fault holds up, if there is any. */
+  private @Nullable String obstacleTo(Load load) {
+    for (String key : load.awaitedKeys().toList()) {
+      int partition = Partitioning.partitionOf(key, partitions);
+      if (!isOwed(partition) || !reachabilityTracker.wasInReach(partition)) {
+        return "it waits for " + key + ", whose partition " + partition + " could not serve it";
+      } else if (processObserver.deployment.awaitsNewMethods()) {
+        return "it waits for " + key + ", and the upgrade has not ended";
+      }
+    }
+    if (messages != null) {
+      world.deliverKeyed();
+      messages.ledger.closeAccounts();
+      String held =
+          messages.ledger.missing(
+              (from, to) ->
+                  !isOwed(from) || !isOwed(to) || processObserver.deployment.awaitsNewMethods());
+      if (held != null) {
+        return held;
+      }
+    }
+    return timers == null
+        ? null
+        : timers
+            .partitionsDueBy(timers.wallMillis())
+            .filter(partition -> !isOwed(partition))
+            .mapToObj(partition -> "a timer waits in partition " + partition)
+            .findFirst()
+            .orElse(null);
   }
 
   /** Those that were due during the workload must fire wherever a write could be committed. */
@@ -150,7 +212,11 @@ final class Settling {
     sent.closeAccounts();
     await(() -> sent.missing((from, to) -> true) == null);
     String missing =
-        mustStop() ? null : sent.missing((from, to) -> hasServed(from) && hasServed(to));
+        mustStop()
+            ? null
+            : sent.missing(
+                (from, to) -> hasServed(from) && hasServed(to),
+                processObserver.deployment::isEarly);
     if (!mustStop()) {
       sent.compare(processObserver.verdicts);
     }
@@ -163,21 +229,19 @@ final class Settling {
    * When a full backlog may have put a request off, as it does for as long as its target is slow.
    */
   List<Long> putOffNanos(int partition, Request request) {
-    return messages != null && service.description().method(request.op()).write()
+    return messages != null && latest.description().method(request.op()).write()
         ? messages.refusalNanos(partition)
         : List.of();
   }
 
-  /** A fault that lasts may keep an application's work from ever ending. */
-  private boolean couldSettle() {
-    return IntStream.range(0, partitions).allMatch(this::hasServedClients);
+  /** Whether the partition has owed service for the last 15 s. */
+  private boolean isOwed(int partition) {
+    return !wasDisturbed.getAsBoolean() || processObserver.checkers.backInTime().hasOwed(partition);
   }
 
   /** Whether the partition can commit, and has owed service for the last 15 s. */
   private boolean hasServed(int partition) {
-    return reachabilityTracker.canCommit(partition)
-        && (!wasDisturbed.getAsBoolean()
-            || processObserver.checkers.backInTime().hasOwed(partition));
+    return reachabilityTracker.canCommit(partition) && isOwed(partition);
   }
 
   private boolean hasServedClients(int partition) {

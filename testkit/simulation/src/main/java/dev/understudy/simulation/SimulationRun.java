@@ -172,7 +172,11 @@ final class SimulationRun implements Injector.Listener {
             .with(meter.counts());
     long end = zero + scenario.workload().durationNanos();
     FaultReach reach =
-        new FaultReach(service.description(), processObserver.checkers.configurations(), zero, end);
+        new FaultReach(
+            processObserver.deployment.latest().description(),
+            processObserver.checkers.configurations(),
+            zero,
+            end);
     reach.measure(load.history());
     if (finished) {
       judgeWaits(reach.overdue());
@@ -195,6 +199,11 @@ final class SimulationRun implements Injector.Listener {
             .with("events", world.events())
             .with("wall_s", Duration.ofNanos(System.nanoTime() - startedAt).toMillis() / 1000.0);
     report = diskFilling.addTo(report, zero);
+    List<String> excuses = new ArrayList<>(settling.excuses);
+    if (load.isApplication() && !finished && report.ok()) {
+      excuses.add("the run ended before the check");
+    }
+    report = report.withExcuses(excuses);
     if (options.subject.nextVersion() != null) {
       report = report.with("upgraded_writes", processObserver.deployment.upgradedWrites());
     }
@@ -224,6 +233,9 @@ final class SimulationRun implements Injector.Listener {
     }
     if (finished && !Objects.equals(report.number(ReportNumbers.UNREAD_KEYS), 0.0)) {
       coverage.count(Result.UNREAD, 1);
+    }
+    if (load.hasPassedCheck()) {
+      coverage.count(Result.CHECKED, 1);
     }
     if (options.weighs) {
       report = HeapWeigher.weigh(world, cluster, meter.addWorkTo(report));

@@ -16,6 +16,7 @@ import dev.understudy.workload.load.Workloads;
 import dev.understudy.workload.scenario.Scenario;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -133,6 +134,8 @@ public final class Subject {
   }
 
   Workload workload(BoundService service) {
-    return workload == null ? Workloads.of(service) : workload;
+    return workload == null
+        ? Workloads.of(service, Objects.requireNonNullElse(nextVersion, service))
+        : workload;
   }
 }

@@ -21,6 +21,10 @@ public final class DroppedResults {
   /** Why a call is dropped that needs a damaged block of the last copy. */
   public static final String LOST_ROWS = "needs rows that no running replica can read";
 
+  /** Why a write is dropped that would undo an erasure. */
+  public static final String ERASED =
+      "its key has been erased since it was made; it changed nothing";
+
   private static final byte[] ANY = result("");
   private static final byte[] ANY_FOR_BACKLOG = forBacklog("");
 

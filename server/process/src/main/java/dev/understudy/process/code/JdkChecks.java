@@ -6,21 +6,12 @@ import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
 import java.lang.invoke.MethodHandles;
-import java.lang.management.ManagementFactory;
 import java.nio.charset.spi.CharsetProvider;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.ProtectionDomain;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.jar.Attributes;
-import java.util.jar.JarOutputStream;
-import java.util.jar.Manifest;
-import javax.management.JMException;
-import javax.management.JMRuntimeException;
-import javax.management.ObjectName;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
@@ -66,22 +57,18 @@ public final class JdkChecks {
   private static final String CHECK = "check";
   private static final String RUNNABLE = "java/lang/Runnable";
 
-  private static volatile @Nullable Instrumentation jvm;
+  private static boolean isInstalled;
 
   private JdkChecks() {}
 
-  /** The JVM calls it. */
-  public static void agentmain(@Nullable String options, Instrumentation given) {
-    jvm = given;
-  }
-
   /** Does nothing the second time. */
   public static synchronized void install() throws IOException {
-    if (jvm != null) {
+    if (isInstalled) {
       return;
     }
     try {
-      Instrumentation own = becomeAgent();
+      Instrumentation own = OwnAgent.get();
+      isInstalled = true;
       defineHolder(own);
       List<Class<?>> classes = new ArrayList<>();
       for (String name : GROWING.keySet()) {
@@ -94,42 +81,8 @@ public final class JdkChecks {
       ClassFileTransformer checks = new Checks();
       own.addTransformer(checks, true);
       own.retransformClasses(classes.toArray(Class<?>[]::new));
-    } catch (JMException
-        | JMRuntimeException
-        | ReflectiveOperationException
-        | UnmodifiableClassException refused) {
+    } catch (ReflectiveOperationException | UnmodifiableClassException refused) {
       throw new IOException(refused);
-    }
-  }
-
-  /** As -javaagent would, but however the process was started. */
-  private static Instrumentation becomeAgent() throws IOException, JMException {
-    Manifest manifest = new Manifest();
-    Attributes attributes = manifest.getMainAttributes();
-    attributes.put(Attributes.Name.MANIFEST_VERSION, "1.0");
-    attributes.putValue("Agent-Class", JdkChecks.class.getName());
-    attributes.putValue("Can-Retransform-Classes", "true");
-    // The JVM takes all that follows an equals sign for the agent's options, and has no escape.
-    String usual = System.getProperty("java.io.tmpdir");
-    Path jar =
-        Files.createTempFile(
-            Path.of(usual.contains("=") ? "/tmp" : usual), "understudy-agent", ".jar");
-    try {
-      new JarOutputStream(Files.newOutputStream(jar), manifest).close();
-      Object answer =
-          ManagementFactory.getPlatformMBeanServer()
-              .invoke(
-                  new ObjectName("com.sun.management:type=DiagnosticCommand"),
-                  "jvmtiAgentLoad",
-                  new Object[] {new String[] {"\"" + jar + "\""}},
-                  new String[] {String[].class.getName()});
-      Instrumentation given = jvm;
-      if (given == null) {
-        throw new IOException("the JVM loads no agent: " + answer);
-      }
-      return given;
-    } finally {
-      Files.delete(jar);
     }
   }
 

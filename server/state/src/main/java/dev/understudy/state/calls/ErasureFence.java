@@ -14,8 +14,7 @@ import java.util.List;
 
 /** The {@link Fences} that one call meets: its key's in all services, and in its own. */
 final class ErasureFence {
-  private static final byte[] DROPPED =
-      DroppedResults.result("its key has been erased since it was made; it changed nothing");
+  private static final byte[] DROPPED = DroppedResults.result(DroppedResults.ERASED);
 
   private final SystemRows store;
   private final Fences fences;

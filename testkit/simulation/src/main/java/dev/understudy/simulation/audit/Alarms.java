@@ -56,6 +56,9 @@ final class Alarms {
   /** No fault of a disk makes a primary skip entries. */
   private static final String GAP = "a gap before ";
 
+  /** Nor does one make a new version fail to load a state. */
+  private static final String FAILED_UPGRADE = " stays on its version of the service";
+
   private final EmulatedCluster cluster;
   private final Configurations configurations;
   private final BooleanSupplier hasClockJumps;
@@ -74,7 +77,9 @@ final class Alarms {
 
   boolean isExplained(Machine machine, String alarm) {
     Host host = cluster.hostOf(machine);
-    if (alarm.contains(GAP) || alarm.contains(StoreCalls.RERUN_ALARM)) {
+    if (alarm.contains(GAP)
+        || alarm.contains(FAILED_UPGRADE)
+        || alarm.contains(StoreCalls.RERUN_ALARM)) {
       return false;
     } else if (alarm.startsWith(SpaceGauge.ALARM)) {
       return machine.drive().space() != null;

@@ -162,7 +162,7 @@ public final class ProcessObserver {
   }
 
   private String describe(Entry entry) {
-    return Narrator.describe(service.description(), entry);
+    return Narrator.describe(deployment.latest().description(), entry);
   }
 
   private void draw(Machine machine, BiConsumer<Timeline, Long> drawing) {

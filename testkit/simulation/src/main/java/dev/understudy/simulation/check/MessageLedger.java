@@ -176,13 +176,21 @@ public final class MessageLedger {
 
   /** Describes an owed message that has not run, between two partitions that pass the test. */
   public @Nullable String missing(BiPredicate<Integer, Integer> areInTouch) {
+    return missing(areInTouch, call -> false);
+  }
+
+  /** The same, apart from the calls that may still wait, and those behind them. */
+  public @Nullable String missing(
+      BiPredicate<Integer, Integer> areInTouch, Predicate<byte[]> mayWait) {
     for (Followed source : partitions) {
       for (Map.Entry<Pair, Integer> owed : source.owed.entrySet()) {
         Pair pair = owed.getKey();
         int ran = judged(pair, followerOf(pair.to).ran.getOrDefault(pair, List.of())).size();
         List<byte[]> due =
             judged(pair, source.sent.getOrDefault(pair, List.of()).subList(0, owed.getValue()));
-        if (ran < due.size() && areInTouch.test(partitionOf(pair.from), partitionOf(pair.to))) {
+        if (ran < due.size()
+            && !mayWait.test(due.get(ran))
+            && areInTouch.test(partitionOf(pair.from), partitionOf(pair.to))) {
           return nameOf(pair, ran, due) + ", has not arrived";
         }
       }

@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ForkJoinPool;
@@ -46,22 +47,43 @@ public final class Explorer {
       String violation,
       Scenario scenario,
       long replaySeed,
-      boolean shrunk) {
+      boolean shrunk,
+      @Nullable String traceHash) {
     public static Failure asDrawn(Scenario scenario, long seed, Result result) {
-      return new Failure(seed, result.firstRule(), result.firstViolation(), scenario, seed, false);
+      return new Failure(
+          seed,
+          result.firstRule(),
+          result.firstViolation(),
+          scenario,
+          seed,
+          false,
+          SavedTrace.hashOf(result.report()));
     }
 
     /** Writes the scenario into a directory, and gives the file. */
     public Path save(Path directory) throws IOException {
       Files.createDirectories(directory);
-      String comment = "# " + violation.replaceAll("\\p{Cntrl}", " ") + "\n\n";
+      String comment =
+          "# "
+              + violation.replaceAll("\\p{Cntrl}", " ")
+              + "\n"
+              + SavedTrace.commentOn(replaySeed, traceHash)
+              + "\n";
       return Files.writeString(
           directory.resolve("seed-" + seed + ".toml"), comment + scenario.toToml());
     }
   }
 
-  /** The failures are in order of seed. */
-  public record Findings(long seeds, List<Failure> failures, Coverage coverage) {}
+  /**
+   * The failures are in order of seed.
+   *
+   * @param excuses by seed, what a run that has passed left unjudged
+   */
+  public record Findings(
+      long seeds,
+      List<Failure> failures,
+      Coverage coverage,
+      SortedMap<Long, List<String>> excuses) {}
 
   /** With a base scenario only the faults are drawn. */
   public Explorer(Subject subject, @Nullable Scenario base) {
@@ -95,6 +117,13 @@ public final class Explorer {
   public Explorer onFailure(Consumer<Failure> listener) {
     onFailure = listener;
     return this;
+  }
+
+  /** Whether it was to check an application, and has excused that in every seed. */
+  public boolean hasJudgedNothing(Findings findings) {
+    return subject.hasActors()
+        && findings.failures().isEmpty()
+        && findings.coverage().counts().getOrDefault(Result.CHECKED, 0L) == 0;
   }
 
   /** The scenario that a seed stands for. */
@@ -137,7 +166,7 @@ public final class Explorer {
                           .map(failed -> failure(failed.getKey(), failed.getValue(), chosen))
                           .toList())
               .join();
-      return new Findings(search.done, failures, search.coverage);
+      return new Findings(search.done, failures, search.coverage, search.excuses);
     } finally {
       pool.shutdownNow();
     }
@@ -183,7 +212,8 @@ public final class Explorer {
         shrinker.result().firstViolation(),
         best.scenario(),
         best.seed(),
-        true);
+        true,
+        SavedTrace.hashOf(shrinker.result().report()));
   }
 
   private Result run(Shrinker.Attempt attempt) {
@@ -193,6 +223,7 @@ public final class Explorer {
   private final class Search {
     final TreeMap<Long, Result> failed = new TreeMap<>();
     final Coverage coverage = new Coverage();
+    final SortedMap<Long, List<String>> excuses = new TreeMap<>();
     private final TreeSet<Long> running = new TreeSet<>();
     private final long last;
     private long next;
@@ -233,6 +264,8 @@ public final class Explorer {
       if (!result.report().ok()) {
         failed.put(seed, result);
         onFailure.accept(Failure.asDrawn(scenario(seed), seed, result));
+      } else if (!result.report().excuses().isEmpty()) {
+        excuses.put(seed, result.report().excuses());
       }
       if (System.nanoTime() - reportedAt > PROGRESS_NANOS) {
         reportedAt = System.nanoTime();

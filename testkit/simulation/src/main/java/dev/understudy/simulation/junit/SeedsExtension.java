@@ -4,7 +4,6 @@ import dev.understudy.service.Services;
 import dev.understudy.settings.OtherBuild;
 import dev.understudy.simulation.Subject;
 import dev.understudy.workload.load.Workload;
-import dev.understudy.workload.scenario.Scenario;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -52,12 +51,9 @@ final class SeedsExtension implements TestTemplateInvocationContextProvider {
                     settings,
                     workload)
                 .upgradedTo(classes);
-    Scenario replay =
-        context
-            .getConfigurationParameter("understudy.scenario")
-            .map(Path::of)
-            .map(Scenario::read)
-            .orElse(null);
+    Path replay =
+        context.getConfigurationParameter("understudy.scenario").map(Path::of).orElse(null);
+
     LongStream seeds =
         context
             .getConfigurationParameter("understudy.seed")

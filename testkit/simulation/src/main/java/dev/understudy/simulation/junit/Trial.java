@@ -4,6 +4,7 @@ import dev.understudy.simulation.Result;
 import dev.understudy.simulation.Simulation;
 import dev.understudy.simulation.Subject;
 import dev.understudy.simulation.explore.Explorer;
+import dev.understudy.simulation.explore.SavedTrace;
 import dev.understudy.workload.report.Report;
 import dev.understudy.workload.scenario.Scenario;
 import java.io.IOException;
@@ -14,10 +15,10 @@ import org.jspecify.annotations.Nullable;
 public final class Trial {
   private final Subject subject;
   private final long seed;
-  private final @Nullable Scenario replay;
+  private final @Nullable Path replay;
   private final Path directory;
 
-  Trial(Subject subject, long seed, @Nullable Scenario replay, Path directory) {
+  Trial(Subject subject, long seed, @Nullable Path replay, Path directory) {
     this.subject = subject;
     this.seed = seed;
     this.replay = replay;
@@ -47,9 +48,16 @@ public final class Trial {
    */
   public Report run(Scenario scenario) {
     Result result =
-        new Simulation(replay == null ? scenario : replay, subject, seed)
+        new Simulation(replay == null ? scenario : Scenario.read(replay), subject, seed)
             .progress(text -> System.err.println("seed " + seed + ": " + text))
             .run();
+    result
+        .report()
+        .excuses()
+        .forEach(each -> System.err.println("seed " + seed + " EXCUSED: " + each));
+    if (replay != null) {
+      SavedTrace.doubtOf(replay, seed, result.report()).ifPresent(System.err::println);
+    }
     if (result.report().ok()) {
       return result.report();
     }

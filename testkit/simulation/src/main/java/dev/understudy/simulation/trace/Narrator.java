@@ -70,6 +70,9 @@ public class Narrator implements Observer {
   }
 
   public static String describe(Schema schema, byte[] command) {
+    if (schema.unknownIn(command) != null) {
+      return "a call of a later version";
+    }
     Signature method = schema.methodOf(command);
     String arguments = method.plainArguments(command).toString();
     return method.name()

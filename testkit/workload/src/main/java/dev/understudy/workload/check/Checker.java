@@ -5,6 +5,7 @@ import dev.understudy.inbox.StoredInbox;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Misuse;
 import dev.understudy.service.Services;
+import dev.understudy.service.call.DroppedResults;
 import dev.understudy.service.schema.Schema;
 import dev.understudy.workload.history.History;
 import dev.understudy.workload.history.HistoryFile;
@@ -54,7 +55,9 @@ public final class Checker {
     this.invariants = invariants;
     if (!invariants.isOwnModel()) {
       judge = requests -> null;
-    } else if (service.implementations().equals(List.of(StoredInbox.class))) {
+    } else if (service.implementations().equals(List.of(StoredInbox.class))
+        && reruns.latest().description().methods().size()
+            == service.description().methods().size()) {
       judge =
           new InboxJudge(
               Integer.parseInt(
@@ -222,11 +225,18 @@ public final class Checker {
         return Finding.of("the service breaks a rule of the framework (" + error + ")", request);
       } else if (ModelJudge.wasDropped(request)
           && !invariants.allowsDroppedCalls()
-          && !String.valueOf(error).startsWith(ServiceException.DROPPED_FOR_BACKLOG + ":")) {
+          && !isDroppedAsPromised(request)) {
         return Finding.of("a call of the service was dropped (" + error + ")", request);
       }
     }
     return null;
+  }
+
+  private boolean isDroppedAsPromised(Request request) {
+    String error = String.valueOf(request.error());
+    return error.startsWith(ServiceException.DROPPED_FOR_BACKLOG + ":")
+        || (error.equals(ServiceException.DROPPED + ": " + DroppedResults.ERASED)
+            && reruns.mayHaveErased(request.key()));
   }
 
   /** Which version ran a read is not known, so an upgrade needs the search. */

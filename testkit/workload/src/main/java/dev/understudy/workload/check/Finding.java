@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param requests those that show it
  */
 public record Finding(String key, boolean certain, String message, List<Request> requests) {
+  /** Begins the message for an answer that the model does not give. */
+  static final String UNEXPLAINED = "P2 not linearizable: ";
+
   static Finding of(String message, Request... requests) {
     return new Finding(requests[0].key(), true, message, List.of(requests));
   }
@@ -23,12 +26,23 @@ public record Finding(String key, boolean certain, String message, List<Request>
     }
     Request request = stuck.get();
     return verdict == OrderSearch.Verdict.IMPOSSIBLE
-        ? of("P2 not linearizable: no order of the requests explains this answer", request)
+        ? of(UNEXPLAINED + "no order of the requests explains this answer", request)
         : new Finding(
             request.key(),
             false,
             "undecided: too many orders to try around this answer",
             List.of(request));
+  }
+
+  /** Data from before the history could explain any answer. */
+  Finding onEarlierData() {
+    return message.startsWith(UNEXPLAINED)
+        ? new Finding(
+            key,
+            false,
+            "undecided: this key is not named after one of the load's users, so it may hold earlier data. An empty key would not give this answer",
+            requests)
+        : this;
   }
 
   @Override

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LoggedOrder {
   private static final String UNEXPLAINED =
-      "P2 not linearizable: the logged order does not explain this answer";
+      Finding.UNEXPLAINED + "the logged order does not explain this answer";
 
   private final KeyModel model;
   private final String key;

@@ -56,6 +56,11 @@ public interface Reruns {
     return false;
   }
 
+  /** False if it is known that the key has never been erased. */
+  default boolean mayHaveErased(String key) {
+    return true;
+  }
+
   /** What the clock may have shown a read, in milliseconds. Empty if that is not known. */
   default LongStream timesOf(Request read) {
     return LongStream.empty();

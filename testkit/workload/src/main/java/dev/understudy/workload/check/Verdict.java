@@ -57,6 +57,14 @@ public record Verdict(long requests, List<Finding> findings, long unreadKeys) {
         requests, findings.stream().filter(each -> keys.test(each.key())).toList(), unreadKeys);
   }
 
+  /** The same, if those keys may not have started empty, as the model does. */
+  public Verdict doubting(Predicate<String> keys) {
+    return new Verdict(
+        requests,
+        findings.stream().map(each -> keys.test(each.key()) ? each.onEarlierData() : each).toList(),
+        unreadKeys);
+  }
+
   /** The verdict on two histories, each checked alone. */
   public Verdict plus(Verdict other) {
     List<Finding> both = new ArrayList<>(findings);

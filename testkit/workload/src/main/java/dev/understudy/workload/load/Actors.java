@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ final class Actors {
   private final Environment env;
   private final ArrayDeque<Action> waiting = new ArrayDeque<>();
   private final Set<RunningActor> running = new LinkedHashSet<>();
+  private final Set<String> unansweredKeys = new TreeSet<>();
   private @Nullable RunningActor server;
   private boolean serves;
   private boolean checks;
@@ -88,9 +90,33 @@ final class Actors {
             thrown -> failedCheck = finding("check", 0, thrown)));
   }
 
-  /** Whether the check has come to an end, either way. */
+  /** Whether a try of the check has come to an end, either way. */
   boolean hasChecked() {
     return hasPassedCheck || failedCheck != null;
+  }
+
+  boolean hasBegunCheck() {
+    return checks;
+  }
+
+  boolean hasPassedCheck() {
+    return hasPassedCheck;
+  }
+
+  @Nullable Finding failedCheck() {
+    return failedCheck;
+  }
+
+  void onCutOff(RunningActor actor) {
+    if (actor.lastKey != null) {
+      unansweredKeys.add(actor.lastKey);
+    }
+  }
+
+  /** Those at which an action was cut off, and the one that the server waits for. */
+  Stream<String> awaitedKeys() {
+    return Stream.concat(
+        unansweredKeys.stream(), Stream.ofNullable(server == null ? null : server.lastKey));
   }
 
   void excuseFailedCheck() {
@@ -127,6 +153,7 @@ final class Actors {
               .filter(actor -> now - actor.startNanos >= LoadDriver.PATIENCE_NANOS)
               .count();
     }
+    running.forEach(this::onCutOff);
     endAll();
   }
 
@@ -165,9 +192,12 @@ final class Actors {
       try {
         application.check(actor);
         hasPassedCheck = true;
+        failedCheck = null;
       } catch (AssertionError | RuntimeException unsettled) {
+        // It is noted at once, since the phase may end before the last try.
+        failedCheck = finding("check", 0, unsettled);
         if (isLast) {
-          throw unsettled;
+          return;
         }
         actor.sleep(RETRY);
       }

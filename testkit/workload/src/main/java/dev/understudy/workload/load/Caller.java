@@ -173,7 +173,8 @@ final class Caller {
   /**
    * Sends the calls that show what one key holds at the end, and counts it once all are answered.
    */
-  void readBack(List<Call> calls, int user) {
+  void readBack(List<Call> wanted, int user) {
+    List<Call> calls = wanted.stream().filter(load::mayReadBack).toList();
     int[] missing = {calls.size()};
     keysReadBack += calls.isEmpty() ? 1 : 0;
     for (Call call : calls) {
@@ -310,7 +311,7 @@ final class Caller {
   private Request unpack(String key, int position, byte[] array, Decoder in) {
     long start = origin + in.getVar();
     byte[] command = Bodies.unpack(array, in);
-    Signature method = load.service.description().methodOf(command);
+    Signature method = load.methodOf(command);
     String id =
         method.write()
             ? unpackId(in).toString()

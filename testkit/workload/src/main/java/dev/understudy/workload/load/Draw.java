@@ -55,6 +55,13 @@ public final class Draw {
     return (load.generation() << 32) + load.part.global(user);
   }
 
+  /** Whether a key is a user's of that load, or has been made from one. */
+  static boolean isOfGeneration(String key, long generation) {
+    return key.contains("." + generation)
+        || (key.matches("[0-9]{1,19}")
+            && new BigInteger(key).shiftRight(32).longValue() == generation);
+  }
+
   /** The only source of randomness that keeps a run replayable. */
   public RandomGenerator random() {
     return random;

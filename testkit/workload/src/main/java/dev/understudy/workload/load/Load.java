@@ -5,6 +5,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.call.Contract;
 import dev.understudy.service.call.TypedMethod;
+import dev.understudy.service.schema.Schema;
 import dev.understudy.service.schema.Signature;
 import dev.understudy.workload.check.Checker;
 import dev.understudy.workload.check.Finding;
@@ -30,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -68,6 +70,7 @@ public final class Load {
   private final Map<String, TypedMethod> methods = new HashMap<>();
   private final Map<Class<?>, Map<Method, TypedMethod>> byJavaMethod = new HashMap<>();
   private BoundService callersVersion;
+  private volatile boolean readsBackNewMethods = true;
 
   /** By client, then by life, so that the order does not depend on threads. */
   private final Map<Long, LoadDriver> drivers = new ConcurrentSkipListMap<>();
@@ -138,6 +141,31 @@ public final class Load {
 
   public boolean isApplication() {
     return workload instanceof Application;
+  }
+
+  /** The keys whose answers or events an application has waited for in vain, or still does. */
+  public Stream<String> awaitedKeys() {
+    return actors().flatMap(Actors::awaitedKeys);
+  }
+
+  public boolean hasBegunCheck() {
+    return actors().anyMatch(Actors::hasBegunCheck);
+  }
+
+  public boolean hasPassedCheck() {
+    return actors().anyMatch(Actors::hasPassedCheck);
+  }
+
+  /** What an application's check threw at its last try, if it has never passed. */
+  public Optional<String> failureOfCheck() {
+    return actors()
+        .flatMap(each -> Stream.ofNullable(each.failedCheck()))
+        .map(Finding::message)
+        .findFirst();
+  }
+
+  public long unfinishedActions() {
+    return actors().mapToLong(Actors::unfinished).sum();
   }
 
   /** Counts an application's check as not made, if it has failed. */
@@ -231,12 +259,18 @@ public final class Load {
     if (verdict == null) {
       Checker checker = new Checker(reruns, workload, hints);
       verdict = revision == null ? checker.check(history()) : checker.check(history(), revision);
+      verdict = verdict.doubting(this::mayHoldEarlierData);
       verdict = verdict.plus(new Verdict(0, actors().flatMap(each -> each.findings()).toList()));
       if (!workload.allowsFailedLaterCalls()) {
         verdict = verdict.plus(new Verdict(0, failedLaterCalls.get()));
       }
     }
     return verdict;
+  }
+
+  /** A load on a real cluster renames its users, but not the keys that a workload makes up. */
+  private boolean mayHoldEarlierData(String key) {
+    return generation() != 0 && !Draw.isOfGeneration(key, generation());
   }
 
   /** What the clients measured, with the verdict. An unanswered request is no violation here. */
@@ -254,7 +288,7 @@ public final class Load {
         .with("requests_checked", checked.requests())
         .with(ReportNumbers.UNDECIDED_KEYS, checked.undecidedKeys())
         .with(ReportNumbers.UNREAD_KEYS, unreadKeys())
-        .with(ReportNumbers.UNFINISHED_ACTIONS, actors().mapToLong(Actors::unfinished).sum())
+        .with(ReportNumbers.UNFINISHED_ACTIONS, unfinishedActions())
         .withViolations(checked.violations());
   }
 
@@ -310,13 +344,40 @@ public final class Load {
     return callersVersion.contract().type();
   }
 
-  /** Makes a call that the cluster's first version can take. */
+  /** For an upgrade that has not ended, so that nodes would refuse what it adds. */
+  public void readBackOnlyOldMethods() {
+    readsBackNewMethods = false;
+  }
+
+  boolean mayReadBack(Call call) {
+    return readsBackNewMethods || !isNew(call);
+  }
+
+  /** Whether nodes refuse it until all of them run the later version. */
+  boolean isNew(Call call) {
+    return callersVersion != service && service.description().counterpart(call.method) == null;
+  }
+
+  Schema latest() {
+    return callersVersion.description();
+  }
+
+  /** The method of a call that has been sent, in the oldest version that has it. */
+  Signature methodOf(byte[] command) {
+    Signature latest = latest().methodOf(command);
+    return callersVersion == service
+        ? latest
+        : Objects.requireNonNullElse(service.description().counterpart(latest), latest);
+  }
+
+  /** Makes a call that the cluster's first version can take, if that has the method. */
   Call encode(TypedMethod typed, @Nullable Object[] arguments) {
     byte[] command = typed.encode(arguments);
-    if (callersVersion == service) {
+    Signature first =
+        callersVersion == service ? null : service.description().counterpart(typed.signature());
+    if (first == null) {
       return new Call(typed.signature(), typed.key(arguments), command, 0);
     }
-    Signature first = service.description().method(typed.signature().name());
     return new Call(
         first, typed.key(arguments), first.encodePlain(first.plainArguments(command)), 0);
   }

@@ -1,6 +1,7 @@
 package dev.understudy.workload.load;
 
 import dev.understudy.api.Cursor;
+import dev.understudy.client.Callback;
 import dev.understudy.client.Outcome;
 import dev.understudy.client.Watches;
 import dev.understudy.env.Environment;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One action of an application, from its start in the next turn of the loop to its end. */
 final class RunningActor implements Actor<Object> {
+  private static final Duration UPGRADE_POLL = Duration.ofSeconds(1);
+
   final Actors.Action action;
   final long startNanos;
 
@@ -34,8 +37,13 @@ final class RunningActor implements Actor<Object> {
   private final Caller caller;
   private final Environment env;
   private final Coroutine coroutine;
+
+  /** The key of its latest call, or of its latest wait for events. */
+  @Nullable String lastKey;
+
   private long intended;
   private byte[] answer = {};
+  private boolean isEarly;
   private @Nullable EventPage page;
 
   RunningActor(
@@ -113,9 +121,10 @@ final class RunningActor implements Actor<Object> {
 
   @Override
   public <E> Cursor awaitEvents(String key, Cursor after, Class<E> type, Consumer<E> consumer) {
-    EventType all = EventType.of(load.service.description());
+    EventType all = EventType.of(load.latest());
     String service = all.serviceWith(type);
     Function<byte[], E> decoder = all.decoderAs(service, type);
+    lastKey = key;
     coroutine.await(() -> caller.watches().await(key, after, EventQuery.MOST_EVENTS, new Reader()));
     onWaited();
     EventPage arrived = Objects.requireNonNull(page);
@@ -149,10 +158,19 @@ final class RunningActor implements Actor<Object> {
           : method.invoke(this, arguments);
     }
     Call call = load.encode(typed, arguments);
-    coroutine.await(
-        () -> caller.sendFor(this::onEnded, outlastsPhases, call, action.user(), intended));
-    onWaited();
+    lastKey = call.key;
+    while (!send(call)) {
+      sleep(UPGRADE_POLL);
+    }
     return typed.decode(answer);
+  }
+
+  /** Returns false if the call must wait for the upgrade that brings its method. */
+  private boolean send(Call call) {
+    Callback then = (outcome, body) -> onEnded(call, outcome, body);
+    coroutine.await(() -> caller.sendFor(then, outlastsPhases, call, action.user(), intended));
+    onWaited();
+    return !isEarly;
   }
 
   /** Its next call is due now. */
@@ -160,9 +178,20 @@ final class RunningActor implements Actor<Object> {
     intended = intended == Long.MIN_VALUE ? intended : caller.now();
   }
 
-  private void onEnded(Outcome outcome, byte[] body) {
+  private void onEnded(Call call, Outcome outcome, byte[] body) {
     answer = body;
-    step(outcome == Outcome.OK ? coroutine::resume : coroutine::kill);
+    isEarly = outcome == Outcome.REFUSED && load.isNew(call);
+    if (outcome == Outcome.OK || isEarly) {
+      resume();
+    } else {
+      cutOff();
+    }
+  }
+
+  /** Ends it for want of an answer. */
+  void cutOff() {
+    actors.onCutOff(this);
+    kill();
   }
 
   private void resume() {
@@ -191,7 +220,7 @@ final class RunningActor implements Actor<Object> {
 
     @Override
     public void onFailed(String reason) {
-      kill();
+      cutOff();
     }
   }
 }

@@ -1,6 +1,5 @@
 package dev.understudy.workload.load;
 
-import dev.understudy.service.BoundService;
 import dev.understudy.service.schema.Field;
 import dev.understudy.service.schema.Schema;
 import dev.understudy.service.schema.Shape;
@@ -8,10 +7,13 @@ import dev.understudy.service.schema.Signature;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Calls every method that clients can call, with small arguments that often meet each other. */
@@ -19,13 +21,17 @@ final class SchemaWorkload implements Workload {
   private static final int MOST_ITEMS = 3;
   private static final int SMALL_NUMBERS = 20;
 
-  private final Schema schema;
-
   private final List<Signature> callable;
+  private final Map<String, Signature> byName = new HashMap<>();
 
-  SchemaWorkload(BoundService service) {
-    schema = service.description();
-    callable = schema.callableMethods();
+  /** A method that both versions have is called as the first has it, which both understand. */
+  SchemaWorkload(Schema first, Schema latest) {
+    callable =
+        Stream.concat(
+                first.callableMethods().stream(),
+                latest.callableMethods().stream().filter(each -> first.counterpart(each) == null))
+            .toList();
+    callable.forEach(method -> byName.put(method.name(), method));
   }
 
   @Override
@@ -42,7 +48,7 @@ final class SchemaWorkload implements Workload {
 
   @Override
   public Call call(String operation, Draw draw) {
-    Signature method = schema.method(operation);
+    Signature method = Objects.requireNonNull(byName.get(operation));
     List<@Nullable Object> arguments = new ArrayList<>();
     for (Field parameter : method.parameters()) {
       arguments.add(

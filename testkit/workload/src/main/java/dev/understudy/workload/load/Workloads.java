@@ -10,9 +10,17 @@ public final class Workloads {
 
   /** The inbox's own workload, or for another service one that calls each method at random. */
   public static Workload of(BoundService service) {
-    return service.implementations().equals(List.of(StoredInbox.class))
+    return of(service, service);
+  }
+
+  /** The same for an upgrade, in which it also calls the methods that the later version adds. */
+  public static Workload of(BoundService first, BoundService latest) {
+    boolean addsMethods =
+        latest.description().callableMethods().stream()
+            .anyMatch(each -> first.description().counterpart(each) == null);
+    return first.implementations().equals(List.of(StoredInbox.class)) && !addsMethods
         ? new InboxWorkload()
-        : new SchemaWorkload(service);
+        : new SchemaWorkload(first.description(), latest.description());
   }
 
   /** Makes an instance of a class that implements {@link Workload}, as named by a user. */

@@ -34,6 +34,7 @@ public final class Report {
   private static final String LONGEST_BY_SECOND = "longest_write_wait_ms_by_s";
   private static final String WRITES_BY_SECOND = "write_us_by_s";
   private static final String UNDECIDED_EXAMPLE = "undecided_example";
+  private static final String EXCUSES = "excuses";
   private static final String TIMELINES = "timelines";
   private static final String FOR_MERGE = "for_merge";
   private static final ObjectMapper JSON = new ObjectMapper();
@@ -162,6 +163,15 @@ public final class Report {
     return example == null ? this : with(UNDECIDED_EXAMPLE, example);
   }
 
+  /** Adds the failures that a lasting fault may explain, and that therefore do not count. */
+  public Report withExcuses(List<String> excuses) {
+    return excuses.isEmpty() ? this : with(EXCUSES, excuses);
+  }
+
+  public List<String> excuses() {
+    return values.path(EXCUSES).valueStream().map(JsonNode::asText).toList();
+  }
+
   /** Adds promises that checkers found broken. */
   public Report withViolations(List<String> more) {
     return new Report(
@@ -208,6 +218,7 @@ public final class Report {
                             entry.getKey(),
                             entry.getValue().isNull() ? "-" : entry.getValue().asText())));
     values.path(TIMELINES).forEach(timeline -> text.append(FaultLog.describe(timeline)));
+    excuses().forEach(excuse -> text.append("EXCUSED: ").append(excuse).append('\n'));
     String label = failingGap() != null ? "" : "BROKEN: ";
     violations().forEach(violation -> text.append(label).append(violation).append('\n'));
     if (failingGap() == null && values.path("undecided_keys").asLong() > 0) {

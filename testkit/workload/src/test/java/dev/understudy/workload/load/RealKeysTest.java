@@ -50,7 +50,7 @@ class RealKeysTest {
   @CsvSource({"wide,1234567890123456789", "wide,-9223372036854775808", "narrow,-7"})
   @SuppressWarnings("NullAway") // A real key needs nothing of the load.
   void aNumericKeyIsKept(String method, String key) {
-    Workload workload = new SchemaWorkload(Services.bind(Nothing.class, Map.of()));
+    Workload workload = Workloads.of(Services.bind(Nothing.class, Map.of()));
 
     assertEquals(key, workload.call(method, new Draw(null, new SplittableRandom(1)).of(key)).key);
   }
