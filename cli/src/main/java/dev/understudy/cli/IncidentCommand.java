@@ -75,6 +75,10 @@ final class IncidentCommand implements Callable<Integer> {
         System.err.println(
             "No member of partition " + partition + " answers, so its calls are missing.");
       }
+      if (status.policy() == null) {
+        System.err.println(
+            "The managers are of an earlier release: add their copy_delay and regroup yourself.");
+      }
       if (calls.erasures() > 0) {
         System.err.println("An operator has erased keys, which the scenario leaves out.");
       }

@@ -10,6 +10,7 @@ import dev.understudy.protocol.operations.OperatorMessage.DiskStatus;
 import dev.understudy.protocol.operations.OperatorMessage.ManagerStatus;
 import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
 import dev.understudy.protocol.operations.OperatorMessage.PartitionStatus;
+import dev.understudy.protocol.operations.OperatorMessage.PolicyStatus;
 import dev.understudy.protocol.operations.OperatorMessage.RackStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
 import java.util.List;
@@ -76,7 +77,8 @@ public final class Fleets {
         0,
         Standby.NONE,
         new CommitWaits(1000, 4_200_000, 310_000),
-        0);
+        0,
+        new PolicyStatus(5_000_000_000L, 16));
   }
 
   private static NodeStatus node(int id, int racks, String state) {

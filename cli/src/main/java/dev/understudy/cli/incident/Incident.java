@@ -8,12 +8,14 @@ import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
+import dev.understudy.protocol.operations.OperatorMessage.PolicyStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
 import dev.understudy.service.schema.Schema;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fault.Kind;
 import dev.understudy.workload.scenario.Origin;
 import dev.understudy.workload.scenario.Scenario;
+import dev.understudy.workload.scenario.Settings;
 import dev.understudy.workload.scenario.Target;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -232,7 +234,21 @@ public final class Incident {
     }
   }
 
-  /** With the nodes' settings, and real calls among the faults. */
+  /** What only managers use need not have been given to a node, and is not in force if it was. */
+  private Settings withManagers(Settings ofNode) {
+    Map<String, Object> all = new TreeMap<>(ofNode.values());
+    all.put("min_copies", (long) status.minCopies());
+    all.put("copysets", (long) status.copysets());
+    all.put("streams", (long) status.streams());
+    PolicyStatus policy = status.policy();
+    if (policy != null) {
+      all.put("copy_delay", policy.copyDelayNanos());
+      all.put("regroup", (long) policy.streamsPerLoop());
+    }
+    return new Settings(all);
+  }
+
+  /** With the cluster's settings, and real calls among the faults. */
   public Scenario toScenario(NodeStart start, Schema schema, LoggedCalls logged) {
     aimAtPrimaries(logged);
     List<LoggedCalls.Logged> calls = logged.inOrder();
@@ -250,7 +266,8 @@ public final class Incident {
                             call.op(),
                             call.args()))
                 .toList());
-    Scenario scenario = scenario(times).withSettings(start.settings()).withOrigin(origin);
+    Scenario scenario =
+        scenario(times).withSettings(withManagers(start.settings())).withOrigin(origin);
     return (recovered ? scenario.with("settings.recover", true) : scenario)
         .with("workload.rate", calls.isEmpty() ? MADE_UP_RATE : 0);
   }

@@ -3,10 +3,17 @@ package dev.understudy.cli.incident;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.cli.Fleets;
+import dev.understudy.inbox.StoredInbox;
+import dev.understudy.process.NodeStart;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.Event.Kind;
+import dev.understudy.service.Services;
+import dev.understudy.service.schema.Schema;
 import dev.understudy.workload.scenario.Scenario;
+import dev.understudy.workload.scenario.Settings;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class IncidentTest {
@@ -47,6 +54,23 @@ class IncidentTest {
                             fault.target(),
                             fault.atNanos() / 1_000_000_000,
                             Math.floorDiv(fault.forNanos(), 1_000_000_000)))
+            .toList());
+  }
+
+  @Test
+  void theManagersSettingsCountAndNotWhatANodeWasGiven() {
+    Schema schema = Services.bind(StoredInbox.class).description();
+    NodeStart node = NodeStart.fromText("service=Impl\nmin_copies=2\nworkers=2");
+
+    Scenario scenario =
+        Incident.of(Fleets.status(6, 3, -1), Fleets.nodes(6, 3), List.of())
+            .toScenario(node, schema, new LoggedCalls(schema, Set.of(), List.of(), 0));
+
+    Settings read = Scenario.parse(scenario.toToml()).settings();
+    assertEquals(
+        List.of(1L, 5_000_000_000L, 16L, 2L),
+        Stream.of("min_copies", "copy_delay", "regroup", "workers")
+            .map(name -> read.number(name, -1))
             .toList());
   }
 }

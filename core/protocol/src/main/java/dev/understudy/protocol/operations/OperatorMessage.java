@@ -179,6 +179,7 @@ public sealed interface OperatorMessage {
    * @param awaitedMachines the absent machines that unavailable partitions wait for
    * @param disk of the nodes that are heard
    * @param nearlyFull how many of those machines have less than their reserve free
+   * @param policy the leading manager's own. Followers and release 0.7 give none.
    */
   record Status(
       long cluster,
@@ -218,8 +219,12 @@ public sealed interface OperatorMessage {
       int nearlyFull,
       Standby standby,
       CommitWaits commitWaits,
-      int streams)
+      int streams,
+      @Nullable PolicyStatus policy)
       implements Reply {}
+
+  /** The settings {@code copy_delay} and {@code regroup}. */
+  record PolicyStatus(long copyDelayNanos, int streamsPerLoop) {}
 
   record ManagerStatus(int id, Address address, boolean voter, boolean reachable, int zone) {}
 

@@ -55,6 +55,7 @@ public final class Planner {
   private final OperatorOrders orders;
   private final Reviews reviews;
   private final Regroupings regroupings;
+  private final Policy policy;
   private final Batches batches;
   private final Map<Integer, Proposal> proposed = new LinkedHashMap<>();
 
@@ -97,6 +98,7 @@ public final class Planner {
     proposals = new Proposals(facts, logKeepers);
     waits = new InheritedWaits(facts);
     startingMachines = new StartingMachines(facts);
+    this.policy = policy;
     regroupings = new Regroupings(facts, holds, policy, this::queue);
     reviews =
         new Reviews(
@@ -415,5 +417,9 @@ public final class Planner {
       agenda.note(Event.Kind.LAID_OUT, NodeIds.NONE, reason);
       agenda.review(state.unsettled());
     }
+  }
+
+  public Policy policy() {
+    return policy;
   }
 }

@@ -152,7 +152,11 @@ public final class StatusView {
         liveReports()
             .map(ReportMessage.Report::commitWaits)
             .reduce(CommitWaits.NONE, CommitWaits::plus),
-        state.hasPlan() ? state.plan().streams() : 0);
+        state.hasPlan() ? state.plan().streams() : 0,
+        planner == null
+            ? null
+            : new OperatorMessage.PolicyStatus(
+                planner.policy().copyDelayNanos(), planner.policy().streamsPerLoop()));
   }
 
   /** How many partitions they govern. */
