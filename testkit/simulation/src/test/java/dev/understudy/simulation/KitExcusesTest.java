@@ -117,7 +117,9 @@ class KitExcusesTest {
 
   @Test
   void aWriteThatAnErasureDropsFailsNoRun() {
-    assertEquals(List.of(), run(Subject.of(Erasing.class, Map.of(), null), SMALL).violations());
+    Scenario crowded = SMALL.with("workload.clients", 4).with("workload.rate", 100);
+
+    assertEquals(List.of(), run(Subject.of(Erasing.class, Map.of(), null), crowded).violations());
   }
 
   public interface Later {
