@@ -18,17 +18,18 @@ class NativeLibrariesTest {
   private Run backup(OneNode of, String options) throws Exception {
     String script =
         "_JAVA_OPTIONS='-Djava.io.tmpdir=%s %s' exec \"$@\""
-            .formatted(scratch.resolve("absent"), options);
+            .formatted(scratch.resolve("no-directory"), options);
     return Run.inShell(script, scratch, "backup", of.option(), "--to", scratch.resolve("backup"));
   }
 
   @Test
   void theErrorsAdviceWorks() throws Exception {
+    Files.createFile(scratch.resolve("no-directory"));
     OneNode source = new OneNode(scratch, "source").up();
     try {
       source.run("call", "append", "ann", "hello ".repeat(500)).exits(0);
       backup(source, "").refuses(2, "-Dio.netty.native.workdir=DIR");
-      Path natives = Files.createDirectory(scratch.resolve("natives"));
+      Path natives = scratch.resolve("not/yet/made");
       backup(source, "-Dio.netty.native.workdir=" + natives).exits(0);
       try (Stream<Path> left = Files.list(natives)) {
         assertEquals(List.of(), left.toList());

@@ -1,13 +1,14 @@
 package dev.understudy.runtime;
 
 import io.netty.channel.epoll.Epoll;
+import java.io.File;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Loads the native libraries, each of which is unpacked from its jar at each start. */
 public final class Natives {
@@ -26,24 +27,24 @@ public final class Natives {
   /** The loader gets a directory to unpack into. That goes at once, so a kill leaves no copy. */
   public static void load(String library, Consumer<Path> loader) {
     try {
-      Path own = Files.createTempDirectory(Path.of(directory()), "understudy-native-");
+      File parent = new File(directory());
+      // Netty makes it too. Files.createDirectories would refuse a link to a directory on JDK 17.
+      parent.mkdirs();
+      Path own = Files.createTempDirectory(parent.toPath(), "understudy-native-");
       try {
         loader.accept(own);
       } finally {
-        delete(own);
+        delete(own.toFile());
       }
     } catch (IOException | RuntimeException | LinkageError failure) {
       throw cannotLoad(library, failure);
     }
   }
 
-  private static void delete(Path own) throws IOException {
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(own)) {
-      for (Path each : files) {
-        Files.delete(each);
-      }
-    }
-    Files.delete(own);
+  /** NFS and FUSE keep a file that is in use, which is no reason not to start. */
+  private static void delete(File own) {
+    Stream.ofNullable(own.listFiles()).flatMap(Stream::of).forEach(File::delete);
+    own.delete();
   }
 
   private static String directory() {
