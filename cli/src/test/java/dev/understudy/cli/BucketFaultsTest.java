@@ -291,6 +291,24 @@ class BucketFaultsTest {
   }
 
   @Test
+  void aCommandDoesNotWaitForEveryTryToDeleteItsPresence() throws Exception {
+    List<String> saved = writeAndSave("silent", false);
+    AtomicInteger tries = new AtomicInteger();
+    BiFunction<String, String, Fate> fates =
+        (method, path) -> {
+          if (!method.equals("DELETE")) {
+            return Fate.PASSED;
+          }
+          tries.incrementAndGet();
+          return Fate.STALLED_IN_REQUEST;
+        };
+    try (ObjectStore.Relay relay = store.new Relay(fates)) {
+      assertRestores(saved, LoopbackBuckets.at("silent", relay.port()), "silent at the end");
+      assertTrue(tries.get() < 10, "it has waited for " + tries + " tries");
+    }
+  }
+
+  @Test
   void aRestoreThatBeginsJustBeforeACommitKeepsItsBackup() throws Exception {
     List<String> saved = writeAndSave("read", false);
     source.write(4);

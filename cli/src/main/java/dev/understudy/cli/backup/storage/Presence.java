@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.regex.Pattern;
@@ -90,16 +91,23 @@ final class Presence implements Closeable {
     return isThere;
   }
 
+  /** It lapses by itself, so a store that fails or is silent holds the command up no longer. */
   @Override
-  public void close() {
+  public synchronized void close() {
+    if (!isClosed) {
+      isClosed = true;
+      Waiting.inBackground("presence", this::delete)
+          .completeOnTimeout(null, LAPSE.toMillis(), TimeUnit.MILLISECONDS)
+          .exceptionally(unreached -> null)
+          .join();
+    }
+  }
+
+  private boolean delete() throws IOException {
     closing.writeLock().lock();
     try {
-      if (!isClosed) {
-        isClosed = true;
-        bucket.delete(key);
-      }
-    } catch (IOException unreached) {
-      // It lapses by itself.
+      bucket.delete(key);
+      return true;
     } finally {
       closing.writeLock().unlock();
     }
