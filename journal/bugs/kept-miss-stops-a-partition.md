@@ -6,6 +6,8 @@
 
 **Fix.** One that has not come through the call's own rows drops the call, as any other `Error` does. A cache that is not static never had the bug, since a miss replaces the instance.
 
-**What remains.** The static cache still holds the error, so its key fails on that node until a restart: 2,788 of 4,000 cold reads did. The same cache would keep the error of a dropped call, or a row that is never committed, so the manual now says not to fill one from the store.
+**The rest of it.** The static cache still held the error, so its key failed on that node until a restart: 2,788 of 4,000 cold reads did. Now the first such call has the classes loaded anew, and is sent again. That alone would cost new classes for each cold key, and soon get the method refused. So from then on the node ends no call of the service for a miss, and its calls wait for the disk on their workers. That costs such a node its overlap of cold reads, until it restarts. A miss that a future has wrapped in an exception counts too; before, it became the method's answer.
 
-**Tests.** `KeptMissTest` and `upgrades/kept-miss-stops-a-partition`.
+The same cache would keep the error of a dropped call, or a row that is never committed, so the manual still says not to fill one from the store. Classes in `lib/` cannot be loaded anew, and there the call is dropped as before.
+
+**Tests.** `KeptMissTest`, `StoppedCallTest.aKeptMissCostsTheClassesOnce` and `upgrades/kept-miss-stops-a-partition`, in which all 4,000 reads now succeed.

@@ -3,6 +3,7 @@ package dev.understudy.cli;
 import dev.understudy.cli.backup.Partitions;
 import dev.understudy.cli.backup.SavedBackup;
 import dev.understudy.cli.backup.StoredStates;
+import dev.understudy.cli.backup.StoredStates.Demands;
 import dev.understudy.cli.backup.storage.Storage;
 import dev.understudy.cli.cluster.LocalCluster;
 import dev.understudy.cli.cluster.LocalProcess;
@@ -11,14 +12,17 @@ import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.env.Rights;
 import dev.understudy.process.options.ServiceOptions;
+import dev.understudy.process.options.TuningOptions;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.runtime.Security;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.schema.Schema;
+import dev.understudy.settings.Tuning;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IDefaultValueProvider;
 import picocli.CommandLine.Mixin;
@@ -47,6 +51,12 @@ final class CheckServiceCommand implements Callable<Integer> {
       paramLabel = "DIR",
       description = "Check this backup, in place of a running cluster.")
   private @Nullable Storage backup;
+
+  @Option(
+      names = "--call-time",
+      paramLabel = "TIME",
+      description = "The nodes' call_time, if it is set. Default: 5s.")
+  private @Nullable String callTime;
 
   /** Other commands require that option. One that has a default may be left out. */
   static final class WithOptionalCluster implements IDefaultValueProvider {
@@ -114,7 +124,10 @@ final class CheckServiceCommand implements Callable<Integer> {
               Partitions.USUAL_PATIENCE)) {
         if (partitions.featureLevel < Levels.FOURTH
             || !partitions.schema.lineage().isCurrent(versionOf(service))) {
-          System.err.println(check(partitions, service));
+          // From that level on, a new release does not make a listed hash table any worse.
+          Demands demands =
+              demands(cluster.tuning(), /* foresees= */ partitions.featureLevel < Levels.THIRD);
+          System.err.println(check(partitions, service, demands));
         }
       }
       hasPassed = true;
@@ -125,9 +138,14 @@ final class CheckServiceCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     if (spec.commandLine().getParseResult().hasMatchedOption(CLUSTER) == (backup != null)) {
       throw new IllegalArgumentException("give either --cluster or --from");
-    } else if (backup != null) {
+    }
+    Demands demands =
+        demands(
+            callTime == null ? List.of() : List.of("--set=call_time=" + callTime),
+            /* foresees= */ true);
+    if (backup != null) {
       try (SavedBackup saved = new SavedBackup(backup)) {
-        System.out.println(verdict(StoredStates.check(saved, service.bind())));
+        System.out.println(verdict(StoredStates.check(saved, service.bind(), demands)));
       }
       return 0;
     }
@@ -136,11 +154,17 @@ final class CheckServiceCommand implements Callable<Integer> {
     }
     if (savesStates(service)) {
       try (Partitions partitions = new Partitions(cluster, Partitions.USUAL_PATIENCE)) {
-        System.out.println(check(partitions, service));
+        System.out.println(check(partitions, service, demands));
       }
     }
     System.out.println("The cluster would admit a node with this service.");
     return 0;
+  }
+
+  private static Demands demands(List<String> tuning, boolean foresees) {
+    TuningOptions options =
+        CommandLine.populateCommand(new TuningOptions(), tuning.toArray(String[]::new));
+    return new Demands(Tuning.state(options.settings()).calls().timeNanos(), foresees);
   }
 
   private static boolean savesStates(ServiceOptions service) {
@@ -152,7 +176,8 @@ final class CheckServiceCommand implements Callable<Integer> {
     return Schema.decode(service.schema()).version();
   }
 
-  private static String check(Partitions partitions, ServiceOptions service) throws IOException {
+  private static String check(Partitions partitions, ServiceOptions service, Demands demands)
+      throws IOException {
     BoundService code = service.bind();
     if (!code.usesStore()
         && partitions.featureLevel < Levels.THIRD
@@ -161,7 +186,7 @@ final class CheckServiceCommand implements Callable<Integer> {
           "until every node has this jar, this release would run the present one, which is not checked here."
               + " Change a HeapState service first, with the release that runs now, and the release afterwards.");
     }
-    return verdict(StoredStates.check(partitions, code, BackupCommands.scratch()));
+    return verdict(StoredStates.check(partitions, code, demands, BackupCommands.scratch()));
   }
 
   private static String verdict(long states) {

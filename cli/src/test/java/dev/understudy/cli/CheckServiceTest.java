@@ -136,6 +136,44 @@ class CheckServiceTest {
   }
 
   @Test
+  void aLoadThatOutlastsACallIsRefused() throws Exception {
+    Object[] slow =
+        version(
+            "",
+            "KeyState",
+            "for (long end = System.nanoTime() + 400_000_000; sum == 500 && System.nanoTime() < end; ); "
+                + SOUND);
+    cluster.up(version("", "KeyState", SOUND)).run("call", "add", "ann", 500).exits(0);
+
+    cluster.run("check-service", slow[0], slow[1], "--call-time=1s").refuses(1, "(call_time)");
+    cluster.run("check-service", slow[0], slow[1], "--call-time=1m").exits(0);
+    cluster.down();
+    cluster.starting(slow[1], "--set=call_time=1s").refuses(1, "(call_time)");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"restore", "promote"})
+  void whatOpensUncheckedRaisesAnAlarm(String how) throws Exception {
+    cluster.up(version("", "KeyState", SOUND)).run("call", "add", "ann", 500).exits(0);
+    standby.up(version("", "KeyState", CAPPING));
+    if (how.equals("restore")) {
+      cluster.run("backup", "--to", scratch.resolve("backup")).exits(0);
+      standby.run("restore", "--from", scratch.resolve("backup")).exits(0);
+    } else {
+      standby.run("standby", "--of", cluster.address()).exits(0);
+      cluster.down();
+      standby.run("promote", "--force", "--yes").exits(0);
+    }
+
+    Path log = standby.directory.resolve("logs/node-0.log");
+    for (int tries = 0; !Files.readString(log).contains("this jar cannot write to"); tries++) {
+      assertTrue(tries < 600, Files.readString(log));
+      Thread.sleep(100);
+    }
+    assertEquals("1", standby.run("call", "add", "bob", 1).exits(0));
+  }
+
+  @Test
   void itsStatesOpenAllTheSameIfTheOperatorSaysSo() throws Exception {
     Object[] capping = version("", "KeyState", CAPPING);
     cluster.up(version("", "KeyState", SOUND)).run("call", "add", "ann", 500).exits(0);

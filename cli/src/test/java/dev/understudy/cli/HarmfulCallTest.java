@@ -107,6 +107,19 @@ class HarmfulCallTest {
   }
 
   @Test
+  void aCacheInAStaticFieldDoesNotFillTheHeap() throws Exception {
+    for (int megabytes = 0; megabytes < 600; megabytes += 30) {
+      act("hoard").exits(0);
+    }
+  }
+
+  @Test
+  void norDoesThatOfAServiceWithThreads() throws Exception {
+    act("thread").exits(0);
+    aCacheInAStaticFieldDoesNotFillTheHeap();
+  }
+
+  @Test
   void aStoppedCallCostsEvenAServiceWithThreadsItsStaticFields() throws Exception {
     act("thread").exits(0);
     act("hoard").exits(0);

@@ -36,6 +36,14 @@ public final class StoredStates {
 
   private StoredStates() {}
 
+  /**
+   * What a check demands beyond a write that finds the state and leaves it as it is.
+   *
+   * @param callNanos the nodes' {@code call_time}
+   * @param foresees whether it also objects to an order that only a later write would change
+   */
+  public record Demands(long callNanos, boolean foresees) {}
+
   private interface Rows {
     void readInto(ChangesSinceSave.RowTaker taker) throws IOException;
   }
@@ -46,7 +54,7 @@ public final class StoredStates {
   }
 
   /** Checks a backup as of the end of its archive, with code that runs in this process. */
-  public static long check(SavedBackup backup, Service code) {
+  public static long check(SavedBackup backup, Service code, Demands demands) {
     String objection = UpgradeRules.objectionToRestore(code.schema(), backup.manifest.schema());
     if (objection != null) {
       throw new Failure("this service could not read the backup: " + objection);
@@ -57,14 +65,14 @@ public final class StoredStates {
         new PartitionSweep(backup.manifest.parts().size()),
         1,
         at ->
-            new OfPartition(at, judgeWith(code))
+            new OfPartition(at, judgeWith(code, demands))
                 .check(
                     rows -> backup.readThrough(at, backup.cut(at, null).index(), roomBytes, rows)));
   }
 
   /** Checks copies of a running cluster's partitions, with code that runs in this process. */
-  public static long check(Partitions cluster, Service code, Path scratch) {
-    return checkCopies(cluster, judgeWith(code), scratch);
+  public static long check(Partitions cluster, Service code, Demands demands, Path scratch) {
+    return checkCopies(cluster, judgeWith(code, demands), scratch);
   }
 
   /** Has a standby's own nodes check its keys. */
@@ -79,9 +87,9 @@ public final class StoredStates {
     return checkCopies(standby, judge, scratch);
   }
 
-  private static Judge judgeWith(Service code) {
+  private static Judge judgeWith(Service code, Demands demands) {
     return (states, partition) -> {
-      Runnable writes = () -> states.forEach(state -> Saving.rehearseWrite(code, state));
+      Runnable writes = () -> states.forEach(state -> rehearse(code, state, demands));
       long seconds = Partitions.USUAL_PATIENCE.toSeconds();
       Throwable dropped =
           Waiting.inBackground("check", Executors.callable(writes))
@@ -95,6 +103,13 @@ public final class StoredStates {
       }
       return dropped == null ? null : "a write " + Invocation.describe(dropped);
     };
+  }
+
+  private static void rehearse(Service code, byte[] state, Demands demands) {
+    Saving.rehearseWrite(code, state, demands.callNanos, System::nanoTime);
+    if (demands.foresees) {
+      HashOrder.requireUnsaved(code, state);
+    }
   }
 
   private static long checkCopies(Partitions cluster, Judge judge, Path scratch) {

@@ -166,6 +166,11 @@ public final class LocalCluster implements AutoCloseable {
     return file.launch().serviceOptions();
   }
 
+  /** The options with which such a node would get its settings. */
+  public synchronized List<String> tuning() {
+    return file.launch().tuning();
+  }
+
   /** Spares the nodes that start from now on a check of their own stored states. */
   public synchronized void skipStateCheck() {
     skipsStateCheck = true;

@@ -41,6 +41,19 @@ public interface ClassReloads {
   /** Comes before the work's code is ended, or as soon as the JVM has ended it. */
   default void onStopped(int generation, Work work) {}
 
+  /**
+   * A call has thrown the error with which the store ended another. Returns whether new classes
+   * would be rid of it for good, which a second time shows to be untrue.
+   */
+  default boolean tryNoteKeptMiss() {
+    return false;
+  }
+
+  /** If so, no call may be ended to fetch its rows, or the new classes would keep that too. */
+  default boolean keepsMisses() {
+    return false;
+  }
+
   /** Cheap enough for every call. */
   default boolean refusesAny() {
     return false;

@@ -9,7 +9,7 @@ public final class CutShort extends Error {
   private static final long serialVersionUID = 1;
 
   /** Causes may form a ring. */
-  private static final int MOST_CAUSES = 16;
+  static final int MOST_CAUSES = 16;
 
   private CutShort(String what) {
     super(what, null, false, false);

@@ -23,6 +23,7 @@ import dev.understudy.node.replica.due.DueQueue;
 import dev.understudy.node.replica.protocol.Replica;
 import dev.understudy.node.session.ManagerSession;
 import dev.understudy.node.session.Managers;
+import dev.understudy.node.session.OpenedStatesCheck;
 import dev.understudy.node.session.SpareQuestion;
 import dev.understudy.node.session.StartCheck;
 import dev.understudy.node.session.StartNotice;
@@ -124,14 +125,13 @@ public final class Node {
               diskStore,
               Converter::new,
               observer,
-              state ->
-                  StartCheck.run(
-                      env,
-                      log,
-                      state,
-                      service,
-                      options.startCheck(),
-                      () -> running = new Running(switchboard, log, state)));
+              state -> {
+                StartCheck check =
+                    new StartCheck(env, log, state, service, options.state().calls().timeNanos());
+                check.run(
+                    options.startCheck(),
+                    () -> running = new Running(switchboard, log, state, check));
+              });
         });
   }
 
@@ -162,11 +162,7 @@ public final class Node {
 
   /** Whether it owes no copy that it could get now, and nothing here keeps it from serving. */
   public boolean isReady() {
-    return running != null
-        && running
-            .parts
-            .managers()
-            .isReady(running.replicas != null && running.replicas.counters.isServing());
+    return running != null && running.check.allowsReadiness() && running.owesNothing();
   }
 
   /** Whether it has left, and its directory holds data that no other working node has. */
@@ -225,6 +221,7 @@ public final class Node {
   private final class Running implements Managers.Listener, NodeLog.Listener, NodeState.Listener {
     private final NodeLog log;
     private final NodeState state;
+    private final StartCheck check;
     private final NodeParts parts;
     private final ReaderHolds holds;
     private final HeapBudget budget = HeapBudget.of(options.state().calls());
@@ -249,7 +246,11 @@ public final class Node {
 
     private @Nullable PrimaryBalancer balancer;
 
-    Running(Switchboard switchboard, NodeLog log, NodeState state) {
+    /** Null unless the service has a state for each key. */
+    private @Nullable OpenedStatesCheck openedStates;
+
+    Running(Switchboard switchboard, NodeLog log, NodeState state, StartCheck check) {
+      this.check = check;
       this.log = log;
       this.state = state;
       holds = new ReaderHolds(env, log);
@@ -279,6 +280,10 @@ public final class Node {
               state,
               managers,
               observer);
+    }
+
+    boolean owesNothing() {
+      return parts.managers().isReady(replicas != null && replicas.counters.isServing());
     }
 
     void leave(Runnable then) {
@@ -457,6 +462,10 @@ public final class Node {
       }
       setVersion();
       calls.setMeter(meter);
+      check.onRegistered(schema, parts.switchboard().level());
+      if (service.hasKeyState() && options.startCheck() != StartCheck.Policy.IGNORE) {
+        openedStates = new OpenedStatesCheck(replicas);
+      }
       // A former replays its log only if there is room.
       watchSpace();
       replicas.assign(configs);
@@ -569,6 +578,10 @@ public final class Node {
       }
       Objects.requireNonNull(mirrors).onTick(parts.clock().turnNanos());
       Objects.requireNonNull(duties).onTick(parts.clock().turnNanos());
+      check.onTick(parts.switchboard().level(), this::owesNothing);
+      if (openedStates != null) {
+        openedStates.onTick();
+      }
       if (state.modeChanges() != modeChanges) {
         modeChanges = state.modeChanges();
         parts.managers().reportSoon();

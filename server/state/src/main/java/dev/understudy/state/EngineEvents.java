@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class EngineEvents implements Host.Events {
   private final NodeStates node;
   volatile Role role = Role.UNKNOWN;
+  volatile boolean checksReads;
 
   /** The cluster that the states found at the start name, or 0. */
   long clusterOfStates;
@@ -113,6 +114,11 @@ final class EngineEvents implements Host.Events {
   @Override
   public HeldBackPartitions holdbacks() {
     return node.holdbacks;
+  }
+
+  @Override
+  public boolean checksReads() {
+    return checksReads;
   }
 
   @Override

@@ -45,6 +45,10 @@ public interface NodeState {
     throw new IllegalStateException("this store cannot hold stream " + stream);
   }
 
+  default boolean isInStream(int partition) {
+    return false;
+  }
+
   /** A partition of such a stream. It is of use until the stream's state is replaced or ends. */
   default PartitionCalls.InStream inStream(int partition) {
     throw new IllegalStateException("partition " + partition + " is in no stream here");
@@ -59,6 +63,9 @@ public interface NodeState {
 
   /** Hears what the managers have enabled, before any entry is applied and at each change. */
   void onSchema(byte[] enabledSchema);
+
+  /** While on, a read is dropped as a write is, if the code does not keep its key's state whole. */
+  default void checkReads(boolean on) {}
 
   /** Hears how many partitions the cluster has, and how to tell its time, before any call runs. */
   void onRegistered(int partitions, LongSupplier wallMillis, LongUnaryOperator undisputedMillis);

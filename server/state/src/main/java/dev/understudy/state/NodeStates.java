@@ -237,6 +237,11 @@ public final class NodeStates implements NodeState {
   }
 
   @Override
+  public boolean isInStream(int partition) {
+    return engine instanceof StreamEngine streams && streams.numberOf(partition) != partition;
+  }
+
+  @Override
   public PartitionCalls.InStream inStream(int partition) {
     int stream = streams().numberOf(partition);
     if (stream == partition) {
@@ -372,6 +377,11 @@ public final class NodeStates implements NodeState {
   @Override
   public Modes modes() {
     return modes;
+  }
+
+  @Override
+  public void checkReads(boolean on) {
+    events.checksReads = on;
   }
 
   @Override

@@ -19,6 +19,7 @@ import dev.understudy.manager.ManagerOptions;
 import dev.understudy.manager.Operator;
 import dev.understudy.node.Node;
 import dev.understudy.node.NodeOptions;
+import dev.understudy.node.session.StartCheck;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
@@ -66,6 +67,8 @@ final class HeapRig implements AutoCloseable {
 
   /** For the nodes that start from now on. */
   StateSettings state = Tuning.state(SETTINGS);
+
+  StartCheck.Policy startCheck = StartCheck.Policy.IGNORE;
 
   private final @Nullable DiskStore store;
   private final Map<Integer, Node> running = new HashMap<>();
@@ -176,12 +179,17 @@ final class HeapRig implements AutoCloseable {
             managers,
             Tuning.timing(SETTINGS),
             Tuning.log(SETTINGS),
-            state);
+            state,
+            startCheck);
     running.put(node, Node.start(machine.start(), options, service, store, Observer.NONE));
   }
 
   void slowStores(Duration access) {
     nodes.forEach(node -> node.slowBlockingReads(access.toNanos()));
+  }
+
+  boolean isReady(int node) {
+    return running.get(node).isReady();
   }
 
   boolean isRegistered(int node) {

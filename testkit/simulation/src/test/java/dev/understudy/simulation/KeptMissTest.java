@@ -8,9 +8,10 @@ import dev.understudy.api.Key;
 import dev.understudy.api.Read;
 import dev.understudy.api.Store;
 import dev.understudy.api.Write;
-import dev.understudy.marks.ExpectedToFail;
-import dev.understudy.service.BoundService;
+import dev.understudy.service.ClassReloads;
+import dev.understudy.service.Service;
 import dev.understudy.service.Services;
+import dev.understudy.service.StateMachine;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -62,9 +63,78 @@ class KeptMissTest {
     }
   }
 
+  /** The emulator loads no classes, so a new generation only empties that key's static entry. */
+  private static final class Generations implements ClassReloads {
+    private final String key;
+    private int generation;
+    private boolean keepsMisses;
+
+    Generations(String key) {
+      this.key = key;
+    }
+
+    @Override
+    public int generation() {
+      return generation;
+    }
+
+    @Override
+    public boolean isRetired(int asked) {
+      return asked != generation;
+    }
+
+    @Override
+    public void onStopped(int stoppedIn, Work work) {
+      generation++;
+      Memo.ALL_ERRORS.remove(key);
+    }
+
+    @Override
+    public boolean tryNoteKeptMiss() {
+      boolean isNews = !keepsMisses;
+      keepsMisses = true;
+      return isNews;
+    }
+
+    @Override
+    public boolean keepsMisses() {
+      return keepsMisses;
+    }
+  }
+
+  private record Reloading(Service service, ClassReloads reloads) implements Service {
+    @Override
+    public Gate gate(byte[] enabledSchema, int partitions) {
+      return service.gate(enabledSchema, partitions);
+    }
+
+    @Override
+    public byte[] keyOf(byte[] bytes, int offset, int length) {
+      return service.keyOf(bytes, offset, length);
+    }
+
+    @Override
+    public StateMachine open(Store store) {
+      return service.open(store);
+    }
+
+    @Override
+    public boolean usesStore() {
+      return true;
+    }
+
+    @Override
+    public byte[] schema() {
+      return service.schema();
+    }
+  }
+
   private static HeapRig withAPageOnTheDisk(String name) {
-    BoundService service = Services.bind(Memo.class);
-    HeapRig rig = HeapRig.onDisks(service, 1);
+    return withAPageOnTheDisk(name, Services.bind(Memo.class));
+  }
+
+  private static HeapRig withAPageOnTheDisk(String name, Service service) {
+    HeapRig rig = HeapRig.onDisks(Services.bind(Memo.class), 1);
     rig.call("make", name);
     rig.run(120);
     rig.restartAll(service);
@@ -82,12 +152,11 @@ class KeptMissTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a miss replaces the instance, but not its static fields",
-      with = "expected: <1000> but was: <size threw an error of its store that was kept")
   void aStaticCacheForgetsItToo() {
-    try (HeapRig rig = withAPageOnTheDisk("static too")) {
+    Service reloading = new Reloading(Services.bind(Memo.class), new Generations("static too"));
+    try (HeapRig rig = withAPageOnTheDisk("static too", reloading)) {
       assertEquals(PAGE_BYTES, rig.call("size", "static too"));
+      assertEquals(1, reloading.reloads().generation());
     }
   }
 

@@ -9,6 +9,7 @@ import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.service.CutShort;
 import dev.understudy.service.Misuse;
+import dev.understudy.service.RunAgain;
 import dev.understudy.service.encoding.JavaType;
 import dev.understudy.service.encoding.JavaTypes;
 import dev.understudy.service.encoding.SpareRoom;
@@ -226,6 +227,7 @@ public final class TypedMethod {
     } catch (Error fatal) {
       throw fatal;
     } catch (Throwable thrown) {
+      RunAgain.throwIfBehind(thrown);
       if (guard != null && signature.write()) {
         CutShort.throwIfBehind(thrown, guard.recordsRefusal);
       }

@@ -22,11 +22,15 @@ final class Readiness {
 
   Readiness(Disk disk, boolean blank) {
     this.disk = disk;
-    stage = blank || disk.filesAtStart().containsKey(NEW_MARK) ? Stage.NEW : Stage.STARTING;
+    stage = blank || wasNeverReady(disk) ? Stage.NEW : Stage.STARTING;
     if (blank) {
       disk.open(NEW_MARK, Disk.Lane.BULK).close();
       syncMark();
     }
+  }
+
+  static boolean wasNeverReady(Disk disk) {
+    return disk.filesAtStart().containsKey(NEW_MARK);
   }
 
   /** A node that waits for its peers cannot serve, and they may start only once it is ready. */

@@ -9,16 +9,20 @@ import dev.understudy.protocol.StoredConfig;
 import dev.understudy.service.Service;
 import dev.understudy.service.schema.Schema;
 import dev.understudy.state.NodeState;
-import dev.understudy.state.PartitionCalls;
 import dev.understudy.state.PartitionState;
 import dev.understudy.state.archive.LogMessage;
 import java.util.List;
 import java.util.PrimitiveIterator;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
 /**
  * Stops a node whose release or service is new to its directory, if it would drop writes to a state
  * that it holds. That comes before it registers, so the cluster has enabled nothing for it, and the
  * earlier code can take its place again.
+ *
+ * <p>A new directory has nothing to check yet. Its node checks its copies once it has them, and is
+ * not ready before. It may have to lead meanwhile, so each read checks its own state until then.
  */
 public final class StartCheck {
   private static final int READ_BYTES = 1 << 20;
@@ -31,9 +35,12 @@ public final class StartCheck {
   private final NodeLog logs;
   private final NodeState states;
   private final Service service;
+  private final long callNanos;
   private final SealedFile file;
-  private final PrimitiveIterator.OfInt left;
-  private final Runnable then;
+  private PrimitiveIterator.OfInt left = IntStream.empty().iterator();
+  private Stage stage = Stage.DONE;
+  private Runnable afterLogs = () -> {};
+  private boolean isOnlyCode;
 
   /** What a node does about new code. */
   public enum Policy {
@@ -44,60 +51,144 @@ public final class StartCheck {
     IGNORE
   }
 
-  private StartCheck(
-      Environment env, NodeLog logs, NodeState states, Service service, Runnable then) {
+  private enum Stage {
+    /** Its directory is new, and it has yet to get what it owes. */
+    AWAITS_COPIES,
+    /** It has owed none, and checks the first that it is given. */
+    HOLDS_NOTHING,
+    CHECKS_COPIES,
+    DONE
+  }
+
+  public StartCheck(
+      Environment env, NodeLog logs, NodeState states, Service service, long callNanos) {
     this.env = env;
     this.logs = logs;
     this.states = states;
     this.service = service;
-    this.then = then;
+    this.callNanos = callNanos;
     file = new SealedFile(env, "states-checked", 1);
-    left = logs.partitions().stream().mapToInt(Integer::intValue).iterator();
   }
 
   /** Calls back unless it has stopped the node. */
-  public static void run(
-      Environment env,
-      NodeLog logs,
-      NodeState states,
-      Service service,
-      Policy policy,
-      Runnable then) {
+  public void run(Policy policy, Runnable then) {
     if (policy == Policy.IGNORE || (service.usesStore() && !service.hasKeyState())) {
       then.run();
     } else {
-      StartCheck check = new StartCheck(env, logs, states, service, then);
-      check.file.read((in, format) -> {}, () -> check.begin(policy));
+      file.read((in, format) -> {}, () -> begin(policy, then));
     }
   }
 
-  private void begin(Policy policy) {
-    long version = Schema.decode(service.schema()).version();
-    if (!file.set(out -> out.putVar(env.buildLevel()).putLong(version))) {
+  private void begin(Policy policy, Runnable then) {
+    if (!file.set(out -> out.putVar(env.buildLevel()).putLong(ownVersion()))) {
       then.run();
-    } else if (policy == Policy.TRUST || !left.hasNext()) {
+    } else if (policy == Policy.TRUST) {
       finish();
+      then.run();
     } else {
-      env.log(
-          Environment.Level.INFO,
-          "checking that this release and jar can write to every stored state. After"
-              + " `check-service`, --skip-state-check saves that time");
-      takeNextLog();
+      boolean isNew = logs.partitions().isEmpty() || Readiness.wasNeverReady(env.disk());
+      checkLogs(
+          () -> {
+            // A new node of a heap service is refused unless its version is the enabled one.
+            if (isNew && service.hasKeyState()) {
+              stage = Stage.AWAITS_COPIES;
+              states.checkReads(true);
+            } else {
+              finish();
+            }
+            then.run();
+          });
     }
+  }
+
+  private long ownVersion() {
+    return Schema.decode(service.schema()).version();
+  }
+
+  /** Takes the enabled schema with which the node was registered. */
+  public void onRegistered(byte[] schema, int level) {
+    isOnlyCode =
+        stage != Stage.DONE
+            && Schema.decode(schema).lineage().versions().stream()
+                .allMatch(version -> version == ownVersion());
+    finishIfOwnCodeSavedAll(level);
+  }
+
+  private void finishIfOwnCodeSavedAll(int level) {
+    if (isOnlyCode && level >= env.buildLevel()) {
+      finish();
+    }
+  }
+
+  public boolean allowsReadiness() {
+    return stage == Stage.DONE || stage == Stage.HOLDS_NOTHING;
+  }
+
+  /** Takes the enabled feature level, and whether the node would otherwise be ready. */
+  public void onTick(int level, BooleanSupplier hasItsCopies) {
+    if (stage == Stage.DONE || stage == Stage.CHECKS_COPIES) {
+      return;
+    }
+    finishIfOwnCodeSavedAll(level);
+    if (stage == Stage.DONE || !hasItsCopies.getAsBoolean()) {
+      return;
+    } else if (logs.partitions().stream().anyMatch(this::isComplete)) {
+      stage = Stage.CHECKS_COPIES;
+      checkLogs(this::finish);
+    } else {
+      stage = Stage.HOLDS_NOTHING;
+    }
+  }
+
+  private boolean isComplete(int number) {
+    Config config = StoredConfig.in(logs.partition(number).note());
+    return config != null && config.isComplete(logs.self().node());
   }
 
   /** A full disk must not keep it from starting, and a lost note only repeats the check. */
   private void finish() {
+    stage = Stage.DONE;
+    states.checkReads(false);
     file.write(() -> {});
-    then.run();
+  }
+
+  private void checkLogs(Runnable then) {
+    left = List.copyOf(logs.partitions()).stream().mapToInt(Integer::intValue).iterator();
+    afterLogs = then;
+    if (left.hasNext()) {
+      env.log(
+          Environment.Level.INFO,
+          "checking that this release and jar can write to every stored state. After"
+              + " `check-service`, --skip-state-check saves that time");
+    }
+    takeNextLog();
   }
 
   private void takeNextLog() {
     if (left.hasNext()) {
       int number = left.nextInt();
-      env.schedule(0, () -> replay(number, env.nanos()));
+      env.schedule(
+          0,
+          stage == Stage.CHECKS_COPIES
+              ? () -> awaitApplied(number, 0, env.nanos())
+              : () -> replay(number, env.nanos()));
     } else {
-      finish();
+      afterLogs.run();
+    }
+  }
+
+  /** Its replica applies the log, through that index or what is committed now, and may drop it. */
+  private void awaitApplied(int number, long index, long sinceNanos) {
+    if (!logs.holds(number) || !states.partition(number).exists()) {
+      takeNextLog();
+      return;
+    }
+    long wanted = index == 0 ? logs.partition(number).committedIndex() : index;
+    if (states.partition(number).appliedIndex() < wanted
+        && env.nanos() - sinceNanos < LONGEST_BUSY_NANOS) {
+      env.schedule(BUSY_NANOS, () -> awaitApplied(number, wanted, sinceNanos));
+    } else {
+      rehearse(number);
     }
   }
 
@@ -112,12 +203,17 @@ public final class StartCheck {
     } else if (state.appliedIndex() < Math.max(log.committedIndex(), state.reachedIndex())) {
       log.readRuns(state.appliedIndex() + 1, READ_BYTES, null, runs -> apply(number, runs));
     } else {
-      Config config = StoredConfig.in(log.note());
-      if (config == null || config.stream() == null) {
-        new WriteRehearsal(env, service, number, this::takeNextLog).begin(state);
-      } else {
-        checkInStream(config.partitions().stream().iterator());
-      }
+      rehearse(number);
+    }
+  }
+
+  private void rehearse(int number) {
+    Config config = StoredConfig.in(logs.partition(number).note());
+    if (config == null || config.stream() == null) {
+      new WriteRehearsal(env, service, callNanos, number, this::takeNextLog)
+          .begin(states.partition(number));
+    } else {
+      checkInStream(number, config.partitions().stream().iterator());
     }
   }
 
@@ -138,13 +234,16 @@ public final class StartCheck {
     replay(number, env.nanos());
   }
 
-  private void checkInStream(PrimitiveIterator.OfInt partitions) {
-    if (partitions.hasNext()) {
+  private void checkInStream(int number, PrimitiveIterator.OfInt partitions) {
+    if (partitions.hasNext() && logs.holds(number) && states.partition(number).exists()) {
       int partition = partitions.nextInt();
-      PartitionCalls state = states.inStream(partition);
-      new WriteRehearsal(
-              env, service, partition, () -> env.schedule(0, () -> checkInStream(partitions)))
-          .begin(state);
+      Runnable next = () -> env.schedule(0, () -> checkInStream(number, partitions));
+      if (states.isInStream(partition)) {
+        new WriteRehearsal(env, service, callNanos, partition, next)
+            .begin(states.inStream(partition));
+      } else {
+        next.run();
+      }
     } else {
       takeNextLog();
     }

@@ -5,6 +5,7 @@ import dev.understudy.state.work.Invocation;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,12 +14,17 @@ import org.slf4j.LoggerFactory;
 public final class ClassGenerations implements ClassReloads, LeashedLoader.Watcher {
   private static final Logger LOG = LoggerFactory.getLogger("service");
 
+  /** No method is to blame for what many calls have kept. */
+  private static final Work HOARDING = new Work("the growth of static fields", null);
+
   private final RefusedMethods refused;
 
   /** Those of the present generation. */
   private final List<LeashedLoader> loaders = new ArrayList<>();
 
   private final Overflows overflows = new Overflows();
+  private final AtomicBoolean keepsMisses = new AtomicBoolean();
+  private volatile Hoard hoard = new Hoard();
   private volatile boolean hasChangeableFields;
 
   /** What was stopped in this generation while it had nothing that a call could change. */
@@ -36,6 +42,7 @@ public final class ClassGenerations implements ClassReloads, LeashedLoader.Watch
   /** Takes a loader before any call uses it. */
   synchronized void add(LeashedLoader loader) {
     loaders.add(loader);
+    hoard.watch(loader);
     loader.tell(this);
   }
 
@@ -51,7 +58,32 @@ public final class ClassGenerations implements ClassReloads, LeashedLoader.Watch
 
   @Override
   public void onBegun(int begunIn) {
+    if (hasChangeableFields && hoard.isFillingTheHeap()) {
+      onHoarding(begunIn);
+    }
     overflows.onBegun(begunIn);
+  }
+
+  private synchronized void onHoarding(int weighedIn) {
+    if (!isRetired(weighedIn)) {
+      beginGeneration(HOARDING);
+      LOG.warn("Static fields are filling the heap, so the service's classes are loaded anew");
+    }
+  }
+
+  @Override
+  public boolean tryNoteKeptMiss() {
+    boolean isNews = !keepsMisses.getAndSet(true);
+    if (isNews) {
+      LOG.warn(
+          "A static field has kept the error that has a call run again, so this node's calls now wait for the disk on their workers. Keep that cache in an instance's field");
+    }
+    return isNews;
+  }
+
+  @Override
+  public boolean keepsMisses() {
+    return keepsMisses.get();
   }
 
   @Override
@@ -85,10 +117,7 @@ public final class ClassGenerations implements ClassReloads, LeashedLoader.Watch
 
   private void retire(Work culprit) {
     long refusedMillis = refused.onReload(culprit);
-    loaders.clear();
-    forgiven = null;
-    lastCulprit = culprit;
-    generation = generation() + 1;
+    beginGeneration(culprit);
     LOG.warn(
         "{} was stopped midway, so the service's classes are loaded anew{}",
         culprit.method(),
@@ -97,6 +126,14 @@ public final class ClassGenerations implements ClassReloads, LeashedLoader.Watch
             : ". That keeps happening, so such calls are refused for "
                 + refusedMillis / 1000
                 + " s");
+  }
+
+  private void beginGeneration(Work culprit) {
+    loaders.clear();
+    hoard = new Hoard();
+    forgiven = null;
+    lastCulprit = culprit;
+    generation = generation() + 1;
   }
 
   @Override

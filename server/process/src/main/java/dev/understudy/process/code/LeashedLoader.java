@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassTooLargeException;
@@ -62,7 +63,9 @@ public final class LeashedLoader extends URLClassLoader {
   /** The names of those whose static initialisers have yet to, in this one. */
   private final Set<String> uninitialised = ConcurrentHashMap.newKeySet();
 
-  private volatile boolean hasChangeableField;
+  /** The names of those in which a call could leave something for later ones. */
+  private final Set<String> changeable = ConcurrentHashMap.newKeySet();
+
   private volatile @Nullable Watcher watcher;
 
   /** Hears, on any thread, what decides whether classes must and can be loaded anew. */
@@ -105,9 +108,17 @@ public final class LeashedLoader extends URLClassLoader {
   /** The watcher also hears of the classes that have been loaded so far. */
   void tell(Watcher given) {
     watcher = given;
-    if (hasChangeableField) {
+    if (!changeable.isEmpty()) {
       given.onChangeableField();
     }
+  }
+
+  /** Without those whose initialiser a look at their fields would run, or wait for. */
+  List<Class<?>> withChangeableFields() {
+    return changeable.stream()
+        .filter(name -> !uninitialised.contains(name))
+        .<Class<?>>flatMap(name -> Stream.ofNullable(findLoadedClass(name)))
+        .toList();
   }
 
   boolean hasUninitialisedClass() {
@@ -280,7 +291,7 @@ public final class LeashedLoader extends URLClassLoader {
               && ((access & (Opcodes.ACC_ENUM | Opcodes.ACC_SYNTHETIC)) != 0
                   || CONSTANT.matcher(type).matches());
       if (isShared && !isConstant) {
-        hasChangeableField = true;
+        changeable.add(className);
         Watcher told = watcher;
         if (told != null) {
           told.onChangeableField();

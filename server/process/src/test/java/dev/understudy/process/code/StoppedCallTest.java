@@ -50,6 +50,7 @@ public class StoppedCallTest {
           return ITEMS.size();
         }
       }
+      class Memo { static Error kept; }
       class Slow { static { Base.suffer("wait"); } static void use() {} }
       class Once {
         static { if (StoppedCallTest.REGISTRATIONS.incrementAndGet() > 1) throw new IllegalStateException("taken"); }
@@ -70,6 +71,9 @@ public class StoppedCallTest {
             case "wait" -> { StoppedCallTest.ARRIVED.release(); StoppedCallTest.GO_ON.acquireUninterruptibly(); }
             case "slow class" -> Slow.use();
             case "costly" -> Costly.use();
+            case "miss" -> { if (Memo.kept != null) throw Memo.kept; }
+            case "wrapped miss" -> { if (Memo.kept != null) throw new IllegalStateException(Memo.kept); }
+            case "keep" -> Memo.kept = new dev.understudy.state.rows.Miss() { public void fetch(Runnable done) {} };
             case "once" -> Once.use();
             default -> {}
           }
@@ -112,7 +116,7 @@ public class StoppedCallTest {
 
   @ParameterizedTest
   @CsvSource({
-    "Stored, time, ran for over",
+    "Stored, time, a static initialiser has more time",
     "Stored, heap, OutOfMemoryError",
     "Stored, stack, overflowed",
     "ByKey, stack, overflowed",
@@ -140,6 +144,20 @@ public class StoppedCallTest {
 
     assertEquals(Status.OVERLOADED, running.join());
     assertEquals(2, node.read(1, "size", "other", ""));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"miss", "wrapped miss"})
+  void aKeptMissCostsTheClassesOnce(String miss) throws IOException {
+    HostedCode node = host("Stored", NO_LIMIT);
+    assertEquals(1, node.read(0, "meet", "k", "keep"));
+
+    assertEquals(Status.OVERLOADED, node.read(0, "meet", "k", miss));
+
+    assertEquals(1, node.read(0, "meet", "k", miss));
+    assertTrue(node.service.reloads().keepsMisses());
+    assertEquals(1, node.read(0, "meet", "k", "keep"));
+    assertSays("kept from another call", node.read(0, "meet", "k", miss));
   }
 
   @Test

@@ -55,7 +55,10 @@ final class Instance {
   private @Nullable Marks marks;
   private Seat seat = new Seat();
 
-  /** Whether its first call read much, as one that fills the service's fields does. */
+  /**
+   * Whether a miss would cost more than a wait for the disk: its first call read much, as one that
+   * fills the service's fields does, or its classes would keep the error.
+   */
   boolean isDear;
 
   private boolean hasRun;
@@ -66,6 +69,7 @@ final class Instance {
   Instance(CallHost shared, Groups applied, Pending pending) {
     this.shared = shared;
     generation = shared.reloads.generation();
+    isDear = shared.reloads.keepsMisses();
     service = shared.host.service().inGeneration(generation);
     rows = new Uncommitted(applied, pending, shared.tableSeed, () -> call().changes());
   }
@@ -191,7 +195,7 @@ final class Instance {
   void onRan(long readBytes) {
     if (!hasRun) {
       hasRun = true;
-      isDear = readBytes > DEAR_BYTES;
+      isDear |= readBytes > DEAR_BYTES;
     }
   }
 
@@ -260,7 +264,13 @@ final class Instance {
     }
     return service.hasKeyState() && (!service.isSeveral() || schema().keyState(name) != null)
         ? new KeyMachine(
-            service, name, store, CallRows::new, this::partitionsInUse, shared.checkedStates)
+            service,
+            name,
+            store,
+            CallRows::new,
+            this::partitionsInUse,
+            shared.checkedStates,
+            shared.host.events()::checksReads)
         : service.open(ServiceStore.of(store, name));
   }
 

@@ -175,6 +175,11 @@ abstract class RowCall extends Invocation implements CallScope.Call {
     return instance.generation > 0;
   }
 
+  @Override
+  protected final boolean hasLostItsClasses() {
+    return instance.isRetired();
+  }
+
   /** Comes before each part of its work. */
   final void requireNotRefused() {
     ClassReloads reloads = runner.shared.reloads;

@@ -52,9 +52,12 @@ final class StoreCall extends RowCall {
       requireFits(result);
     } catch (Miss miss) {
       // This call's own is its failure already. No fetch would stop another's from coming again.
-      throw failure != null
-          ? miss
-          : new Breach("threw an error of its store that was kept from another call");
+      if (failure != null) {
+        throw miss;
+      } else if (runner.shared.reloads.tryNoteKeptMiss()) {
+        onStopped();
+      }
+      throw new Breach("threw an error of its store that was kept from another call");
     } finally {
       if (chargedReadBytes > 0) {
         runner.shared.readBytes.addAndGet(-chargedReadBytes);

@@ -72,6 +72,11 @@ public record Host(
       return CodeHistory.NONE;
     }
 
+    /** See {@link dev.understudy.state.NodeState#checkReads}. It is asked on any thread. */
+    default boolean checksReads() {
+      return false;
+    }
+
     /** Whether an added service may run, on any thread. */
     default boolean isEnabled(String service) {
       return true;

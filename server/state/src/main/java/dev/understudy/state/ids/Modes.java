@@ -8,9 +8,15 @@ import java.util.function.Predicate;
 /** The modes of a node's partitions, as bits, since in a standby all of them have one. */
 public final class Modes {
   private final Map<Mode, BitSet> byMode = new EnumMap<>(Mode.class);
+  private final BitSet openedUnchecked = new BitSet();
   private long changes;
 
   public void set(int partition, Mode mode) {
+    if (mode == Mode.OPEN
+        ? of(partition) == Mode.RESTORING
+        : mode == Mode.SUCCEEDING && of(partition) == Mode.STANDBY) {
+      openedUnchecked.set(partition);
+    }
     changes++;
     byMode.values().forEach(each -> each.clear(partition));
     if (mode != Mode.OPEN) {
@@ -37,6 +43,18 @@ public final class Modes {
           }
         });
     return found;
+  }
+
+  /**
+   * Gives once each partition that a restore or a forced switch has opened, with states that other
+   * code may have saved. It is -1 if there is none.
+   */
+  public int takeOpenedUnchecked() {
+    int partition = openedUnchecked.nextSetBit(0);
+    if (partition >= 0) {
+      openedUnchecked.clear(partition);
+    }
+    return partition;
   }
 
   /** Counts them. */

@@ -1,14 +1,16 @@
 package dev.understudy.state.rows;
 
+import dev.understudy.service.RunAgain;
+
 /**
  * Ends a call whose rows are on the disk, so that the worker need not wait for them. The call runs
  * again once they have been fetched. It is an error, so that services do not catch it by chance.
  */
-public abstract class Miss extends Error {
+public abstract class Miss extends RunAgain {
   private static final long serialVersionUID = 1;
 
   protected Miss() {
-    super("needs rows from the disk, and will run again", null, false, false);
+    super("needs rows from the disk, and will run again");
   }
 
   /** Has the read also bring that row of its partition. It is for the worker. */

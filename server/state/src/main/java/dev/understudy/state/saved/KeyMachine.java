@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,7 @@ public final class KeyMachine implements StateMachine {
   private final Groups groups;
   private final IntSupplier partitionsInUse;
   private final CheckedStates checked;
+  private final BooleanSupplier checksReads;
 
   /** By group, the least recently used first. */
   private final Map<ByteBuffer, Loaded> cache = new LinkedHashMap<>(0, 0.75f, true);
@@ -73,7 +75,9 @@ public final class KeyMachine implements StateMachine {
       GuardedStore store,
       Groups groups,
       IntSupplier partitionsInUse,
-      CheckedStates checked) {
+      CheckedStates checked,
+      BooleanSupplier checksReads) {
+    this.checksReads = checksReads;
     this.checked = checked;
     this.partitionsInUse = partitionsInUse;
     this.code = code;
@@ -92,8 +96,8 @@ public final class KeyMachine implements StateMachine {
   @Override
   public byte[] write(byte[] command, long wallMillis, long seed) {
     Loaded before = loadFor(command);
-    if (before.row != null && !checked.take(service, before.row)) {
-      Saving.requireStoredIsKept(stateIn(before.row), code.open(seen));
+    if (before.row != null) {
+      requireKept(before.row);
     }
     int erasures = store.erasures();
     byte[] result = before.instance.write(command, wallMillis, seed);
@@ -125,7 +129,18 @@ public final class KeyMachine implements StateMachine {
 
   @Override
   public byte[] read(byte[] command) {
-    return loadFor(command).instance.read(command);
+    Loaded loaded = loadFor(command);
+    if (loaded.row != null && checksReads.getAsBoolean()) {
+      requireKept(loaded.row);
+      checked.add(service, loaded.row);
+    }
+    return loaded.instance.read(command);
+  }
+
+  private void requireKept(byte[] row) {
+    if (!checked.take(service, row)) {
+      Saving.requireStoredIsKept(stateIn(row), code.open(seen));
+    }
   }
 
   private Loaded loadFor(byte[] command) {

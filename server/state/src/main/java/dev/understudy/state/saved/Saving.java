@@ -8,6 +8,7 @@ import dev.understudy.service.saved.StateCheck;
 import dev.understudy.state.rows.GroupTable;
 import dev.understudy.state.rows.GuardedStore;
 import dev.understudy.state.work.Invocation;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -41,13 +42,34 @@ public final class Saving {
   public static void rehearseWrite(Service code, byte[] tagged) {
     TaggedValue state = TaggedValue.decode(tagged);
     byte[] stored = state.value();
-    Supplier<StateMachine> instances =
-        () -> code.open(ServiceStore.of(new GuardedStore(new GroupTable(0)), state.service()));
+    Supplier<StateMachine> instances = () -> openAlone(code, state.service());
     requireStoredIsKept(stored, instances.get());
     requireWrittenIsKept(save(load(stored, instances.get())), instances.get());
   }
 
-  static byte[] save(StateMachine instance) {
+  /**
+   * The same within the time of a call, which a heap state may exceed. A slow one is tried again,
+   * since no call is stopped for loading its classes, or for a pause of its process.
+   */
+  public static void rehearseWrite(
+      Service code, byte[] tagged, long limitNanos, LongSupplier clock) {
+    for (int tries = 0; tries < 2; tries++) {
+      long beganNanos = clock.getAsLong();
+      rehearseWrite(code, tagged);
+      if (!code.hasKeyState() || clock.getAsLong() - beganNanos <= limitNanos) {
+        return;
+      }
+    }
+    throw new Invocation.Breach(
+        "would spend over %d ms (call_time) in load and save".formatted(limitNanos / 1_000_000));
+  }
+
+  /** A new instance that belongs to no partition. */
+  public static StateMachine openAlone(Service code, String service) {
+    return code.open(ServiceStore.of(new GuardedStore(new GroupTable(0)), service));
+  }
+
+  public static byte[] save(StateMachine instance) {
     try {
       return instance.saveState();
     } catch (Exception thrown) {
@@ -55,7 +77,7 @@ public final class Saving {
     }
   }
 
-  static StateMachine load(byte[] saved, StateMachine fresh) {
+  public static StateMachine load(byte[] saved, StateMachine fresh) {
     try {
       fresh.loadState(saved);
       return fresh;

@@ -135,6 +135,11 @@ public abstract class Invocation {
     return false;
   }
 
+  /** Whether its classes have been retired. */
+  protected boolean hasLostItsClasses() {
+    return false;
+  }
+
   /** Null if the call returned and broke no limit. */
   public final @Nullable Throwable failure() {
     return failure;

@@ -62,6 +62,10 @@ final class Watchdog {
   /** An idle worker's instances may hold what another worker's calls need. */
   private static final long IDLE_TICK_NANOS = 1_000_000_000;
 
+  /** A caller must learn that the next try begins such work anew. */
+  private static final String LOST_STATICS =
+      ", and the static fields are now empty again (a static initialiser has more time to fill a large table)";
+
   final HeapWatch heap = new HeapWatch();
   final HeapWatch heapWhileIdle = new HeapWatch();
   Runnable tickListener = () -> {};
@@ -324,6 +328,7 @@ final class Watchdog {
       return;
     } else if (mustStop) {
       each.announceStop();
+      why += call.hasLostItsClasses() && isOverdue(each, each.ranNanos) ? LOST_STATICS : "";
     }
     if (each.stage == Stage.RUNNING
         && (why != null || call.isAbandoned())
