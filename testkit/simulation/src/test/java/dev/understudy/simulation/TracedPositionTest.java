@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
@@ -15,6 +16,7 @@ import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.machine.Position;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -52,6 +54,16 @@ class TracedPositionTest {
 
   @Test
   void aHandoverBeforeAFullRestartCastsNoDoubtInAStream() {
+    assertHeldAfterAHandoverAndARestart(false);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the floor has not risen yet", with = "is disowned")
+  void norDoesOneJustBeforeIt() {
+    assertHeldAfterAHandoverAndARestart(true);
+  }
+
+  private static void assertHeldAfterAHandoverAndARestart(boolean isFloorUnheard) {
     try (Story story =
         Story.withSmallLog(1, "disk", "4KB", "fleet.partitions", 6, "settings.streams", 6)) {
       Runnable writeAll =
@@ -64,9 +76,12 @@ class TracedPositionTest {
       writeAll.run();
       story.start(0);
       story.await(() -> story.configs().anyMatch(each -> each.primary().node() == 0));
-      story.run(ofSeconds(5));
+      Runnable heal =
+          story.world.cutOneWay(isFloorUnheard ? story.nodes() : List.of(), story.managers());
+      story.run(isFloorUnheard ? Duration.ZERO : ofSeconds(5));
       writeAll.run();
-      story.cluster.nodes.forEach(host -> host.hold(Machine::kill));
+      story.cluster.nodes.forEach(host -> host.hold(Machine::powerLoss));
+      heal.run();
       story.cluster.nodes.forEach(Host::release);
       writeAll.run();
       story.run(ofSeconds(5));
@@ -74,7 +89,8 @@ class TracedPositionTest {
       List<Config> now = story.configs().toList();
       for (int partition = 0; partition < 6; partition++) {
         Position position = new Position(2, saved.get(partition).term());
-        assertTrue(holds(story, now.get(partition), position), "partition " + partition);
+        assertTrue(
+            holds(story, now.get(partition), position), "partition " + partition + " is disowned");
       }
     }
   }
