@@ -29,13 +29,19 @@ final class BatchWriter {
   private static final int KEPT_BUFFER_BYTES = 4 << 20;
   private static final int SPARE_BYTES = 64 << 10;
 
+  /**
+   * Entries this long are written from where they lie. Java 17 never moves them, so among many a
+   * small heap has no gap for an array of several.
+   */
+  private static final int SHARED_BYTES = 512 << 10;
+
   final CommitPoints commitPoints;
   private final SharedLog log;
   private final Environment env;
   private final long salt;
   private final CRC32C crc = new CRC32C();
   private final Runnable flushTask = this::flushAtEndOfTurn;
-  private Encoder out = Encoder.sharing(256);
+  private Encoder out = Encoder.sharing(256, SHARED_BYTES);
   private Changes waiting = new Changes();
   private @Nullable Changes writing;
   private Batch.Footprint previous = new Batch.Footprint(true, new int[0]);
@@ -69,7 +75,9 @@ final class BatchWriter {
     boolean movesPosition;
     boolean endsLog;
     long bytes;
-    long largestBytes;
+
+    /** The part of those that is not {@link #SHARED_BYTES shared}. */
+    long copiedBytes;
 
     /** When the first change came, or 0 if there is none. */
     long sinceNanos;
@@ -108,7 +116,7 @@ final class BatchWriter {
 
   void onChange(LoggedPartition partition, long bytes) {
     waiting.bytes += bytes;
-    waiting.largestBytes = Math.max(waiting.largestBytes, bytes);
+    waiting.copiedBytes += bytes < SHARED_BYTES ? bytes : 0;
     if (!partition.queued) {
       partition.queued = true;
       waiting.partitions.add(partition);
@@ -221,14 +229,12 @@ final class BatchWriter {
     for (Carry carry : changes.carries) {
       carriedBytes += carry.entries.stream().mapToLong(Entry::weightBytes).sum();
     }
-    long entryBytes = Math.min(changes.bytes, log.bufferBytes() + changes.largestBytes);
-    entryBytes -=
-        changes.largestBytes > Encoder.SHARED_BYTES + SPARE_BYTES ? changes.largestBytes : 0;
+    long entryBytes = Math.min(changes.copiedBytes, log.bufferBytes() + SHARED_BYTES);
     // A large buffer is not kept, so room that goes unused would be made anew for every sync.
     long shapeBytes = needsManifest(changes) ? 2 * manifestBytes : 0;
     long bytes = entryBytes + carriedBytes + shapeBytes + SPARE_BYTES;
     if (bytes > Math.max(heldBytes(), KEPT_BUFFER_BYTES / 4)) {
-      out = Encoder.sharing(Math.toIntExact(bytes));
+      out = Encoder.sharing(Math.toIntExact(bytes), SHARED_BYTES);
     }
   }
 
@@ -290,6 +296,8 @@ final class BatchWriter {
     }
     // The one that filled this batch must not fill every batch.
     served.forEach(partition -> putOffRest(partition, changes));
+    // What a partition has put off was counted as one entry.
+    waiting.copiedBytes = Math.min(waiting.bytes, Math.max(0, changes.copiedBytes - out.length()));
     return changed;
   }
 
@@ -326,7 +334,7 @@ final class BatchWriter {
   private void onWritten(Changes changes, @Nullable IOException failure) {
     writing = null;
     if (heldBytes() > KEPT_BUFFER_BYTES) {
-      out = Encoder.sharing(256);
+      out = Encoder.sharing(256, SHARED_BYTES);
     }
     out.clear();
     if (failure != null) {
@@ -382,6 +390,7 @@ final class BatchWriter {
     waiting.whenDurable.addAll(0, failed.whenDurable);
     waiting.movesPosition |= failed.movesPosition;
     waiting.bytes += failed.bytes;
+    waiting.copiedBytes += failed.copiedBytes;
     waiting.sinceNanos = failed.sinceNanos;
     backingOff = true;
     env.schedule(

@@ -31,13 +31,29 @@ class BulkLoadTest {
   @Test
   void aBatchTakesLittleMoreHeapThanItsEntries() {
     host.settle();
-    for (int entries : List.of(3, 5)) {
-      IntStream.range(0, entries).forEach(partition -> appendLarge(partition, MIB));
+    for (int mebibytes : List.of(3, 5)) {
+      IntStream.range(0, 4 * mebibytes).forEach(partition -> appendLarge(partition, MIB / 4));
       host.world.runFor(Duration.ofMillis(1));
       int heldBytes = ((SharedLog) host.log()).writer.heldBytes();
-      assertEquals(entries, (double) heldBytes / MIB, 0.1);
+      assertEquals(mebibytes, (double) heldBytes / MIB, 0.1);
       host.sync();
     }
+  }
+
+  @Test
+  void entriesOfAMegabyteNeedNoLargerArray() {
+    host.settle();
+    IntStream.range(0, 5).forEach(partition -> appendLarge(partition, 1_000_000));
+    host.world.runFor(Duration.ofMillis(1));
+    int heldBytes = ((SharedLog) host.log()).writer.heldBytes();
+    assertTrue(heldBytes < MIB, heldBytes + " bytes");
+    host.sync();
+    host.settle();
+    host.machine.powerLoss();
+
+    host.open();
+    IntStream.range(0, 5)
+        .forEach(each -> assertEquals(1_000_000, host.read(each, 1, 1).get(0).write().length()));
   }
 
   @Test

@@ -35,6 +35,7 @@ public final class Encoder {
   /** Null unless it is {@link #sharing}. */
   private @Nullable List<Shared> shared;
 
+  private int leastSharedBytes;
   private int sharedBytes;
 
   /** Bytes that belong before a position of the encoder's own array. */
@@ -45,7 +46,13 @@ public final class Encoder {
    * #parts}, {@link #wholeLength} and {@link #toBytes} tell of that.
    */
   public static Encoder sharing(int capacity) {
+    return sharing(capacity, SHARED_BYTES);
+  }
+
+  /** The same, where so many bytes count as long. */
+  public static Encoder sharing(int capacity, int leastSharedBytes) {
     Encoder made = new Encoder(capacity);
+    made.leastSharedBytes = leastSharedBytes;
     made.shared = new ArrayList<>(0);
     return made;
   }
@@ -137,7 +144,7 @@ public final class Encoder {
   }
 
   private Encoder putShared(byte[] value, int offset, int count, boolean isTail) {
-    if (shared == null || count < SHARED_BYTES) {
+    if (shared == null || count < leastSharedBytes) {
       return putRaw(value, offset, count);
     }
     shared.add(new Shared(length, ByteBuffer.wrap(value, offset, count), isTail));
