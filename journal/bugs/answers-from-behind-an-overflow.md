@@ -4,7 +4,9 @@
 
 **Cause.** The classes were retired when the JVM's error left the call. Its lock had been free since the error passed it, and the waiting readers were quicker.
 
-**Fix.** The rewriter gives each `finally`, each `catch (Throwable)` and each synchronized method a handler that stores the error in one static field and throws it on. That needs no stack. While the field is set, a call that ends waits for the calls that were running, for up to 250 ms, and is sent back if they retire the classes or take longer.
+**Fix.** The rewriter gives each `finally`, each `catch (Throwable)` and each synchronized method a handler that stores the error in one static field, which needs no stack. It then tries to name its own call as the suspect, and throws the error on. If nobody has, all running calls are suspects. A call that ends waits for the suspects, for up to 250 ms, and is sent back if they retire the classes or take longer.
+
+My first version waited for all running calls, and cleared the mark only once they had all ended in time. A tester then stopped a node for good with one overflow beside overlapping calls of a second (`leads/one-overflow-sends-all-calls-back-beside-slow-ones`).
 
 | Option | Why not |
 |---|---|
@@ -15,6 +17,6 @@
 
 **Cost.** Two ordered stores and a thread-local look-up for each call.
 
-**What is left.** A lock that the JDK takes for the service, as in `ConcurrentHashMap.compute`, is released without a mark. Classes in `lib/` are not rewritten.
+**What is left.** A lock that the JDK takes for the service, as in `ConcurrentHashMap.compute`, is released without a mark. Classes in `lib/` are not rewritten. Of two errors at one moment, one without room to name its call can be missed.
 
 **Test.** `OverflowTest`.

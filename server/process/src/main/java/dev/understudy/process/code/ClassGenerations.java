@@ -89,7 +89,7 @@ public final class ClassGenerations implements ClassReloads, LeashedLoader.Watch
   @Override
   public boolean tryEnd(int begunIn) {
     overflows.onEnded();
-    return (!hasChangeableFields || overflows.awaitOthers(begunIn, () -> isRetired(begunIn)))
+    return (!hasChangeableFields || overflows.awaitSuspects(begunIn, () -> isRetired(begunIn)))
         && !isRetired(begunIn);
   }
 

@@ -12,9 +12,9 @@ import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
 /**
- * Has a method store the JVM's error in {@link Overflows#latest} before it can release a lock: at
- * each handler that takes anything, and as it leaves a synchronized method. It needs expanded
- * frames.
+ * Has a method tell {@link Overflows} of the JVM's error before it can release a lock: at each
+ * handler that takes anything, and as it leaves a synchronized method. It first stores the error,
+ * which takes no stack. It needs expanded frames.
  */
 final class OverflowMarks extends MethodVisitor {
   /** They must be known to a loader beforehand, since a full stack has no room to load them. */
@@ -22,6 +22,7 @@ final class OverflowMarks extends MethodVisitor {
 
   private static final String ERROR = Type.getInternalName(VirtualMachineError.class);
   private static final String THROWABLE = Type.getInternalName(Throwable.class);
+  private static final String OVERFLOWS = Type.getInternalName(Overflows.class);
 
   private final boolean isSynchronized;
   private final boolean hasFrames;
@@ -94,8 +95,10 @@ final class OverflowMarks extends MethodVisitor {
       super.visitFrame(Opcodes.F_NEW, locals.length, locals, 1, new Object[] {ERROR});
     }
     super.visitInsn(Opcodes.DUP);
-    super.visitFieldInsn(
-        Opcodes.PUTSTATIC, Type.getInternalName(Overflows.class), "latest", "L" + THROWABLE + ";");
+    super.visitFieldInsn(Opcodes.PUTSTATIC, OVERFLOWS, "unclaimed", "L" + THROWABLE + ";");
+    super.visitInsn(Opcodes.DUP);
+    super.visitMethodInsn(
+        Opcodes.INVOKESTATIC, OVERFLOWS, "claim", "(L" + THROWABLE + ";)V", false);
     super.visitInsn(Opcodes.ATHROW);
   }
 }

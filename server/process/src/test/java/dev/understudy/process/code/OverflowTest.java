@@ -7,6 +7,7 @@ import dev.understudy.protocol.CallMessage.Status;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,7 @@ public class OverflowTest {
         @Read int move(@Key String lock);
         @Read int survive(@Key String key);
         @Read int total(@Key String key);
+        @Read int linger(@Key String key);
       }
       class Stored implements Counts {
         static final int[] COUNTS = {1000, 0};
@@ -51,6 +53,11 @@ public class OverflowTest {
         }
         public int survive(String key) {
           try { synchronized (COUNTS) { return walk(); } } catch (Throwable tooDeep) { return ++COUNTS[1]; }
+        }
+        public int linger(String key) {
+          %1$s.UNLOCKED.release();
+          %1$s.MAY_END.acquireUninterruptibly();
+          return 0;
         }
         public int total(String key) { return COUNTS[0] + COUNTS[1]; }
       }
@@ -79,10 +86,15 @@ public class OverflowTest {
   }
 
   @Test
-  void oneThatCatchesTheErrorKeepsItsClasses() throws IOException {
+  void oneThatCatchesTheErrorKeepsItsClassesAndNobodyWaitsForASlowBystander() throws IOException {
     try (HostedCode node = host()) {
-      assertEquals(1, node.read(0, "survive", ""));
-      assertEquals(2, node.read(1, "survive", ""));
+      CompletableFuture<Object> slow = node.send(2, "linger", "");
+      UNLOCKED.acquireUninterruptibly();
+      List<Object> answers = List.of(node.read(0, "survive", ""), node.read(1, "survive", ""));
+      MAY_END.release();
+
+      assertEquals(List.of(1, 2), answers);
+      assertEquals(0, slow.join());
     }
   }
 }
