@@ -224,6 +224,9 @@ class ImportTest {
             line.formatted("bob", "old"),
             line.formatted("bob", "erase"),
             line.formatted("bob", "new"));
+    cluster.run("import", file("erasing", "bad", line.formatted("cat", "erase"))).exits(1);
+    Path mended = file("erasing", line.formatted("cat", "old"), line.formatted("cat", "erase"));
+    cluster.run("import", mended).refuses(1, "has been erased");
     try (Partitions partitions = operator()) {
       assertTrue(new Import(partitions, List.of(path), NO_WISHES).tryBegin());
     }

@@ -82,14 +82,14 @@ public final class Import {
     if (wishes.startsOver) {
       ledger.startOver();
     }
-    Survey.Occasion occasion =
-        new Survey.Occasion(
-            partitions.clusterTime().toEpochMilli(),
-            // A heap service changes over as a whole, and any other with each node.
-            schema.usesStore() ? schema.lineage().current() : schema.version(),
-            wishes.areNew,
-            wishes.retries);
+    // A heap service changes over as a whole, and any other with each node.
+    long code = schema.usesStore() ? schema.lineage().current() : schema.version();
+    long wallMillis = 0;
     for (WritesFile file : given) {
+      // The dates tell an erasing line which files come after its own.
+      wallMillis = Math.max(wallMillis + 1, partitions.clusterTime().toEpochMilli());
+      Survey.Occasion occasion =
+          new Survey.Occasion(wallMillis, code, wishes.areNew, wishes.retries);
       try {
         files.add(new Surveyed(file, survey(file, new Survey(ledger, occasion))));
       } catch (IllegalArgumentException refusal) {
@@ -135,7 +135,7 @@ public final class Import {
    * that part's lines. They would know it again by its name, but not a file that was changed since.
    */
   private void requireNoForgottenImport() {
-    if (files.stream().allMatch(each -> each.plan.newPart() == null)) {
+    if (files.stream().allMatch(each -> each.plan.newParts().isEmpty())) {
       return;
     }
     Set<Long> begun = new HashSet<>();
@@ -151,8 +151,8 @@ public final class Import {
       forgotten.removeAll(readLedger().jobs());
     }
     for (Surveyed each : files) {
-      Part added = each.plan.newPart();
-      if (!forgotten.isEmpty() && added != null && !begun.contains(added.job())) {
+      if (!forgotten.isEmpty()
+          && !each.plan.newParts().stream().map(Part::job).allMatch(begun::contains)) {
         throw refused(
             each.file,
             "the cluster has lines of an import whose note was lost, so they may be this file's."

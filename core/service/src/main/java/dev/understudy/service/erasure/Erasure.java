@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param client with the sequence, the erasing write's id
  * @param followerClient with its sequence, the id of the last write that was ordered behind that
  * @param setbacks how many steps back of the time the partition had seen before it
- * @param lineMillis the date of the imported line that has erased, or 0
+ * @param line null unless an imported line has erased
  */
 public record Erasure(
     long count,
@@ -28,8 +28,15 @@ public record Erasure(
     long followerClient,
     long followerSequence,
     int setbacks,
-    long lineMillis) {
-  private static final Erasure NEVER = new Erasure(0, Long.MIN_VALUE, 0, 0, 0, 0, 0, 0);
+    @Nullable Line line) {
+  /** Where an imported line stands among all others: its date, and its number in its file. */
+  public record Line(long madeMillis, long number) {
+    boolean isBehind(Line other) {
+      return madeMillis != other.madeMillis ? madeMillis > other.madeMillis : number > other.number;
+    }
+  }
+
+  private static final Erasure NEVER = new Erasure(0, Long.MIN_VALUE, 0, 0, 0, 0, 0, null);
   private static final Codec<Erasure> CODEC = Records.growing(Erasure.class);
 
   /** Takes the key in UTF-8. */
@@ -38,7 +45,7 @@ public record Erasure(
     return row == null ? NEVER : CODEC.fromBytes(row);
   }
 
-  Erasure next(long fenceMillis, @Nullable Write by, long byLineMillis, int setbacksSeen) {
+  Erasure next(long fenceMillis, @Nullable Write by, @Nullable Line byLine, int setbacksSeen) {
     long nextClient = by == null ? 0 : by.client();
     long nextSequence = by == null ? Long.MAX_VALUE : by.sequence();
     return new Erasure(
@@ -49,7 +56,7 @@ public record Erasure(
         nextClient,
         nextSequence,
         setbacksSeen,
-        byLineMillis);
+        byLine);
   }
 
   /** Whether its caller has ordered that write behind it, which takes no clock to tell. */
@@ -63,15 +70,15 @@ public record Erasure(
             && after.sequence() == followerSequence);
   }
 
-  /** The same for an imported line with that date, which stands behind one that has erased. */
-  public boolean isFollowedByLine(long madeMillis) {
-    return lineMillis != 0 && madeMillis >= lineMillis;
+  /** The same for an imported line, which may stand behind one that has erased. */
+  public boolean isFollowedBy(Line other) {
+    return line != null && other.isBehind(line);
   }
 
   /** Lets the next write follow that one. */
   public Erasure followedBy(Write write) {
     return new Erasure(
-        count, millis, client, sequence, write.client(), write.sequence(), setbacks, lineMillis);
+        count, millis, client, sequence, write.client(), write.sequence(), setbacks, line);
   }
 
   public void saveIn(SystemRows store, byte[] key) {

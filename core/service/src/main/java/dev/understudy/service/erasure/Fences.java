@@ -64,14 +64,18 @@ public record Fences(long latestMillis, long standingMillis, List<Long> ceilings
    * Notes an erasure that runs at that time.
    *
    * @param by null unless a caller's write erases
-   * @param lineMillis 0 unless an imported line does, and then its date
+   * @param line null unless an imported line does
    */
   public static void raise(
-      SystemRows store, byte[] key, @Nullable Write by, long lineMillis, long wallMillis) {
+      SystemRows store,
+      byte[] key,
+      @Nullable Write by,
+      Erasure.@Nullable Line line,
+      long wallMillis) {
     Fences before = in(store).at(wallMillis);
     Erasure last = Erasure.of(store, key);
     long millis = Math.max(before.fenceOf(last), wallMillis + SKEW_MILLIS + 1);
-    last.next(millis, by, lineMillis, before.ceilings.size()).saveIn(store, key);
+    last.next(millis, by, line, before.ceilings.size()).saveIn(store, key);
     new Fences(
             Math.max(before.latestMillis, millis),
             Math.max(before.standingMillis, millis),

@@ -46,10 +46,9 @@ final class ErasureFence {
   }
 
   /** Whether the call, which is an imported line, must not run. */
-  boolean barsLine() {
-    long madeMillis = request.lineMillis();
-    return !namesThatBar(madeMillis).stream()
-        .allMatch(name -> Erasure.of(store, name).isFollowedByLine(madeMillis));
+  boolean bars(Erasure.Line line) {
+    return !namesThatBar(line.madeMillis()).stream()
+        .allMatch(name -> Erasure.of(store, name).isFollowedBy(line));
   }
 
   /** Whether a caller's write may run. If so, this changes rows, which must be kept. */

@@ -15,6 +15,7 @@ import dev.understudy.service.Versions;
 import dev.understudy.service.call.CallPeek;
 import dev.understudy.service.call.DroppedResults;
 import dev.understudy.service.encoding.SpareRoom;
+import dev.understudy.service.erasure.Erasure;
 import dev.understudy.service.erasure.Fences;
 import dev.understudy.service.erasure.KeyRows;
 import dev.understudy.service.rows.ServiceStore;
@@ -122,10 +123,10 @@ final class Instance {
       throw new VersionGap("is not known to this version of the service");
     }
     boolean runs = handler == null || handler.claim(store, this);
-    if (runs
-        && request.lineMillis() != 0
-        && request.lineMillis() < fences(store).latestMillis()
-        && fenceOf(request, store).barsLine()) {
+    Erasure.Line line = runs ? request.line() : null;
+    if (line != null
+        && line.madeMillis() < fences(store).latestMillis()
+        && fenceOf(request, store).bars(line)) {
       throw new Invocation.Breach(
           "was not run, since its key has been erased since its import began");
     }
@@ -331,7 +332,7 @@ final class Instance {
           schema().addedServices().stream().noneMatch(shared.host.events()::isEnabled);
       byte[] noted = isAlone ? key() : ErasureFence.nameOf(name, key());
       Write by = request.handler() == null ? request.write() : null;
-      Fences.raise(store, noted, by, request.lineMillis(), request.entry().wallMillis());
+      Fences.raise(store, noted, by, request.line(), request.entry().wallMillis());
       fences = null;
       call().hasErased = true;
     }

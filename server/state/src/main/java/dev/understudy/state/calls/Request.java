@@ -2,6 +2,7 @@ package dev.understudy.state.calls;
 
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
+import dev.understudy.service.erasure.Erasure;
 import dev.understudy.service.events.EventQuery;
 import dev.understudy.state.Growth;
 import dev.understudy.state.machine.MirrorStep;
@@ -65,11 +66,13 @@ public record Request(
     return draft != null;
   }
 
-  /** When it counts as made, if it is an imported line that has a date. Otherwise 0. */
-  long lineMillis() {
-    return handler instanceof JobCallHandler job && job.command() instanceof RunLine line
-        ? line.madeMillis()
-        : 0;
+  /** Null unless it is an imported line that has a date. */
+  Erasure.@Nullable Line line() {
+    return handler instanceof JobCallHandler job
+            && job.command() instanceof RunLine line
+            && line.madeMillis() != 0
+        ? new Erasure.Line(line.madeMillis(), line.number())
+        : null;
   }
 
   boolean isLater() {

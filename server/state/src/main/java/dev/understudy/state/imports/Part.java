@@ -14,6 +14,7 @@ import java.util.List;
  * @param fingerprints see {@link Fingerprints}
  * @param notedMillis the cluster's time when it was planned. Release 0.7 left it 0.
  * @param code the version of the service then, likewise
+ * @param lastBad the last line that was no valid write then, or 0
  */
 public record Part(
     long file,
@@ -23,12 +24,18 @@ public record Part(
     long digest,
     List<Long> fingerprints,
     long notedMillis,
-    long code) {
+    long code,
+    long lastBad) {
   /** The lines from one number up to, and without, another. */
   public record Span(long from, long to) {
     static Span of(long line) {
       return new Span(line, line + 1);
     }
+  }
+
+  /** Whether the file was so long when this part was planned. */
+  boolean reaches(long line) {
+    return line <= Math.max(lastLine(), lastBad);
   }
 
   long lastLine() {

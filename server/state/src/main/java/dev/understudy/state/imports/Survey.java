@@ -14,15 +14,24 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongPredicate;
 
 /**
  * Is shown a file's lines in order, and then says which parts it has. A file is known by its lines
  * and not by its name, so it may be moved, compressed or saved by another editor between two runs.
  */
 public final class Survey {
-  /** They are all listed in one row. */
   public static final int MOST_BAD_LINES = 10_000;
+
+  /** A part's all stand in one row. */
+  static final int MOST_SPANS = 20_000;
+
+  private static final String CHANGED =
+      "That is most of that file, but lines have moved or changed, or the service no longer takes"
+          + " one. Only lines that were named as bad may change, and new ones go at the end. To drop"
+          + " a line, leave it blank. --start-over would run every line once more";
+  private static final String ALIKE =
+      "If these are new writes, though they look the same, use --as-new";
 
   private final Ledger ledger;
   private final Occasion occasion;
@@ -32,7 +41,7 @@ public final class Survey {
   /**
    * What a command brings to its files.
    *
-   * @param wallMillis the cluster's time
+   * @param wallMillis the cluster's time, and later for each of its files
    * @param code the version of the service
    * @param isDeclaredNew whether lines are new though other files had the same
    * @param retries whether calls that have failed run again though that version is the same
@@ -42,12 +51,12 @@ public final class Survey {
   /**
    * What to do with a file.
    *
-   * @param newPart the last of the parts, unless the ledger had them all
+   * @param newParts the last parts, which the ledger did not have
    * @param lines how many are valid
    * @param failedEarlier the lines whose calls have failed, and that do not run again
    */
   public record Plan(
-      List<Job> jobs, @Nullable Part newPart, long lines, NavigableSet<Long> failedEarlier) {}
+      List<Job> jobs, List<Part> newParts, long lines, NavigableSet<Long> failedEarlier) {}
 
   /** A part, without the lines whose calls are known to have failed in it. */
   public static final class Job {
@@ -73,7 +82,7 @@ public final class Survey {
     /** A line that is mended or tried again is as old as the part in which it first stood. */
     long madeMillis(long line) {
       int first = 0;
-      while (soFar.get(first).lastLine() < line) {
+      while (!soFar.get(first).reaches(line)) {
         first++;
       }
       // A part of release 0.7 has no date, and is older than any erasure that may have come since.
@@ -116,7 +125,7 @@ public final class Survey {
   }
 
   /**
-   * Adds the new part to the ledger, where the command's further files meet it. Throws {@link
+   * Adds the new parts to the ledger, where the command's further files meet it. Throws {@link
    * IllegalArgumentException} if the file might repeat what was imported.
    */
   public Plan finish() {
@@ -129,12 +138,13 @@ public final class Survey {
                     .thenComparingLong(each -> -tally.totalOf(each.rest).lines()))
             .orElseGet(() -> read(List.of(), false));
     List<Part> parts = new ArrayList<>(reading.known);
-    Part added = null;
     if (!reading.rest.isEmpty()) {
-      if (!occasion.isDeclaredNew) {
-        requireNoOverlap(reading);
-      }
-      added = partOf(reading);
+      requireNoOverlap(reading);
+    }
+    for (int from = 0; from < reading.rest.size(); from += MOST_SPANS) {
+      Part added =
+          partOf(
+              parts, reading.rest.subList(from, Math.min(from + MOST_SPANS, reading.rest.size())));
       ledger.plan(added);
       parts.add(added);
     }
@@ -142,20 +152,26 @@ public final class Survey {
     for (int count = 1; count <= parts.size(); count++) {
       jobs.add(new Job(parts.subList(0, count), ledger));
     }
-    return new Plan(jobs, added, tally.total().lines(), reading.failedEarlier);
+    return new Plan(
+        jobs,
+        parts.subList(reading.known.size(), parts.size()),
+        tally.total().lines(),
+        reading.failedEarlier);
   }
 
   /** A file that lacks the later parts is an earlier state of that one, if it has nothing else. */
   private Optional<Reading> readAs(List<Part> parts) {
     List<Part> known = parts.stream().takeWhile(this::matches).toList();
-    if (known.isEmpty()
-        || (known.get(0).digest() != tally.total().digest()
-            && known.stream().allMatch(part -> digestOfApplied(part) == 0))) {
-      // A part whose lines have all failed matches any file.
+    if (known.stream().noneMatch(this::identifies)) {
       return Optional.empty();
     }
     boolean isLatest = known.size() == parts.size();
     return Optional.of(read(known, isLatest)).filter(each -> isLatest || each.rest.isEmpty());
+  }
+
+  /** A part whose lines have all failed matches any file, so then they must be unchanged. */
+  private boolean identifies(Part part) {
+    return digestOfApplied(part) != 0 || tally.totalOf(part.spans()).digest() == part.digest();
   }
 
   /** Its failed lines may have been changed. */
@@ -207,47 +223,69 @@ public final class Survey {
   }
 
   private void requireNoOverlap(Reading reading) {
+    if (reading.known.isEmpty()
+        && !occasion.isDeclaredNew
+        && ledger.files().stream()
+            .flatMap(List::stream)
+            .anyMatch(part -> part.fingerprints().isEmpty())) {
+      throw new IllegalArgumentException(
+          "release 0.7 has imported appended or mended lines, with which it cannot be compared."
+              + " If it has none of those, use --as-new");
+    }
     Map<Long, List<Familiar>> suspects =
-        tally
-            .familiarIn(reading.rest)
-            .filter(line -> !reading.retried.contains(line.number()))
-            .collect(groupingBy(Familiar::content));
+        tally.familiarIn(reading.rest).collect(groupingBy(Familiar::content));
     if (suspects.isEmpty()) {
       return;
     }
     NavigableSet<Long> repeated = new TreeSet<>();
-    for (Part part : ledger.files().stream().flatMap(List::stream).toList()) {
-      // Where the file has all of a part in place, the same call on another line is another write.
-      boolean isInPlace = matches(part);
-      Job ran = new Job(List.of(part), ledger);
-      part.fingerprints().stream()
-          .flatMap(content -> suspects.getOrDefault(content, List.of()).stream())
-          .map(Familiar::number)
-          .filter(line -> !isInPlace || ran.runs(line))
-          .forEach(repeated::add);
+    boolean hasMostOfOne = false;
+    for (List<Part> file : ledger.files()) {
+      long found = 0;
+      for (Part part : file) {
+        LongPredicate repeats = repeatsOf(part, reading);
+        for (long content : part.fingerprints()) {
+          List<Long> lines =
+              suspects.getOrDefault(content, List.of()).stream()
+                  .map(Familiar::number)
+                  .filter(repeats::test)
+                  .toList();
+          found += lines.isEmpty() ? 0 : 1;
+          repeated.addAll(lines);
+        }
+      }
+      hasMostOfOne |= 2 * found > file.stream().mapToLong(part -> part.fingerprints().size()).sum();
     }
-    if (!repeated.isEmpty()) {
+    // A command that has declared a few lines new may be repeated after its file has changed.
+    if (hasMostOfOne || (!repeated.isEmpty() && !occasion.isDeclaredNew)) {
       throw new IllegalArgumentException(
-          ("an earlier file had its line %d, and at least %,d of its lines in all, but it is not"
-                  + " that file. There, only lines that were named as bad may change, and new ones"
-                  + " go at the end. To drop a line, leave it blank. If these are new writes,"
-                  + " though they look the same, use --as-new")
-              .formatted(repeated.first(), repeated.size()));
+          "an earlier file had its line %d, and at least %,d of its lines in all. %s"
+              .formatted(repeated.first(), repeated.size(), hasMostOfOne ? CHANGED : ALIKE));
     }
   }
 
-  private Part partOf(Reading reading) {
-    long sum = tally.totalOf(reading.rest).digest();
-    List<Part> known = reading.known;
+  /** Whether a line of the rest, with the content of one of that part's, may be that very write. */
+  private LongPredicate repeatsOf(Part part, Reading reading) {
+    // Where the file has all of a part in place, the same call on another line is another write.
+    boolean isInPlace = matches(part);
+    Job ran = new Job(List.of(part), ledger);
+    // A line that is tried again has been compared with the files before its own.
+    boolean isEarlier =
+        !reading.known.isEmpty() && part.notedMillis() < reading.known.get(0).notedMillis();
+    return line -> !(isEarlier && reading.retried.contains(line)) && (!isInPlace || ran.runs(line));
+  }
+
+  private Part partOf(List<Part> known, List<Span> spans) {
+    long sum = tally.totalOf(spans).digest();
     int generation = known.isEmpty() ? ledger.generation() : known.get(0).generation();
     return new Part(
         known.isEmpty() ? Line.mix(sum, generation) : known.get(0).file(),
         generation,
         known.size(),
-        reading.rest,
+        spans,
         sum,
-        tally.fingerprintsOf(reading.rest),
+        tally.fingerprintsOf(spans),
         occasion.wallMillis,
-        occasion.code);
+        occasion.code,
+        badLines.stream().reduce(0L, Math::max));
   }
 }

@@ -26,7 +26,7 @@ public record EraseKey(String key, long erasures) implements SystemCommand {
       return new byte[0];
     }
     boolean isDone = owned.erase(ENOUGH_BYTES);
-    Fences.raise(store, utf8, null, 0, entry.wallMillis());
+    Fences.raise(store, utf8, null, null, entry.wallMillis());
     return new byte[isDone ? 1 : 0];
   }
 

@@ -169,6 +169,66 @@ class SurveyTest {
   }
 
   @Test
+  void noDeclarationPassesMostOfAKnownFile() {
+    isDeclaredNew = true;
+    assertEquals("a b c", run("? a b c"));
+    assertRefused("a b c");
+  }
+
+  @Test
+  void aTrialThatFailedAltogetherIsContinuedAndNotTriedAgain() {
+    assertEquals("", run("!a !b"));
+    code++;
+    isMended = true;
+    assertEquals("!a !b c", run("!a !b c"));
+    assertEquals("", run("!a !b"));
+  }
+
+  @Test
+  void aFailedLineThatALaterFileHasRunIsNotTriedAgain() {
+    assertEquals("a c", run("a !b c"));
+    isMended = true;
+    isDeclaredNew = true;
+    assertEquals("x y !b", run("x y !b"));
+    isDeclaredNew = false;
+    code++;
+    assertRefused("a !b c");
+  }
+
+  @Test
+  void aBadLastLineKeepsItsDateOnceItIsMended() {
+    assertEquals("a", run("a ?"));
+    assertEquals("b c", run("a b c"));
+    assertEquals(Map.of("a", 1L, "b", 1L, "c", 2L), madeMillis);
+  }
+
+  @Test
+  void scatteredLinesAreTriedAgainInPartsThatFitAWrite() {
+    List<String> file =
+        IntStream.range(0, 6 * Survey.MOST_SPANS)
+            .mapToObj(at -> (at % 2 == 0 ? "!" : "") + at)
+            .toList();
+    assertEquals(file.size() / 2, run(file, false, file.size()).size());
+    code++;
+    isMended = true;
+    int earlier = notes.size();
+
+    assertEquals(file.size() / 2, run(file, false, file.size()).size());
+    assertEquals(3, notes.size() - earlier);
+    assertEquals(List.of(), run(file, false, file.size()));
+  }
+
+  @Test
+  void aNewFileIsDeclaredBesideAPartWithoutFingerprints() {
+    Ledger released = new Ledger();
+    released.plan(new Part(7, 0, 0, List.of(new Part.Span(1, 9)), 7, List.of(), 0, 0, 0));
+    notes.addAll(released.planned());
+    assertRefused("a");
+    isDeclaredNew = true;
+    assertEquals("a", run("a"));
+  }
+
+  @Test
   void codeThatWasNotNotedHasNotChanged() {
     code = 0;
     assertEquals("a", run("a !b"));
