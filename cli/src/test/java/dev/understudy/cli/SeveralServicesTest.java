@@ -1,6 +1,7 @@
 package dev.understudy.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -203,7 +205,11 @@ class SeveralServicesTest {
         Cursor seen = earned.read("ann", Cursor.OLDEST, 9).join().get(0).cursor();
         points.add("ann", 1);
         assertEquals(1L, consumed.take());
+        var caughtUp = earned.next("ann", earned.read("ann", seen, 9).join().get(0).cursor());
         points.close("ann");
+        assertInstanceOf(
+            CursorException.class,
+            assertThrows(ExecutionException.class, () -> caughtUp.get(1, MINUTES)).getCause());
         assertInstanceOf(
             CursorException.class,
             assertThrows(CompletionException.class, earned.read("ann", seen, 9)::join).getCause());
@@ -291,6 +297,7 @@ class SeveralServicesTest {
           List.of(
               Map.of("service", "Points", "erased", "1"),
               Map.of("service", "Mail", "text", "You have ordered tea"),
+              Map.of("service", "Points", "erased", "1"),
               Map.of("service", "Points", "erased", "1"),
               Map.of("service", "Points", "value", "2")),
           jedis

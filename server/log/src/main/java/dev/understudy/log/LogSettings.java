@@ -75,12 +75,4 @@ public record LogSettings(
             cacheBytes,
             ageNanos);
   }
-
-  /**
-   * How soon after a start the log and the store clear their files of deleted rows. To wait for the
-   * usual time would let each restart put that off.
-   */
-  public static long firstPurgeNanos(long ageNanos) {
-    return Math.max(1_000_000_000, ageNanos / 100);
-  }
 }

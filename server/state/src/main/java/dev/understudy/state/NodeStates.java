@@ -2,7 +2,6 @@ package dev.understudy.state;
 
 import dev.understudy.env.Environment;
 import dev.understudy.env.SlicedWalk;
-import dev.understudy.log.LogSettings;
 import dev.understudy.log.NodeLog;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.CopyProgress;
@@ -94,8 +93,7 @@ public final class NodeStates implements NodeState {
           Runnable goOn =
               () -> {
                 states.reconcile(found);
-                states.engine.purgeWithin(
-                    log.ageNanos(), LogSettings.firstPurgeNanos(log.ageNanos()));
+                states.engine.purgeWithin(log.ageNanos());
                 env.atEndOfTurn(() -> ready.accept(states));
               };
           if (store == null) {

@@ -27,6 +27,7 @@ import dev.understudy.client.RequestId;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.Remains;
 import dev.understudy.env.Environment;
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Condition;
 import dev.understudy.protocol.operations.OperatorMessage;
@@ -568,10 +569,7 @@ class ErasureTest {
     begin(InTables.class, false);
     RequestId longAgo = idOfClock(-60_000);
     erase("ann", true);
-    rig.world.machines().forEach(machine -> machine.clock().jump(Duration.ofSeconds(-25)));
-    rig.run(2);
-    rig.ask(new OperatorMessage.AcceptClocks(), OperatorMessage.Reply.class);
-    rig.run(3);
+    stepBack(25);
     assertEquals(1, rig.callFromNewClient("note", "bob", "fresh", 1));
     rig.nodes.get(rig.primary()).kill();
 
@@ -583,6 +581,39 @@ class ErasureTest {
     }
 
     assertErased(rig.await(rig.send(longAgo, "note", "ann", "secret", 1)));
+  }
+
+  @Test
+  @ExpectedToFail(value = "only a write lowers the fences", with = ERASED, at = "fresh")
+  void aStepBackThatNoWriteHasMetDropsNoFreshWrite() {
+    begin(InTables.class, false);
+    erase("ann", true);
+    stepBack(25);
+    // The time is then that of the erasure again.
+    rig.run(18);
+
+    assertEquals(1, rig.callFromNewClient("note", "ann", "fresh", 1));
+  }
+
+  @Test
+  @ExpectedToFail(value = "its date is one that fresh writes have", with = "^1 ==>")
+  void noWriteFromBeforeBringsItBackAfterAStepBack() {
+    begin(InTables.class, false);
+    rig.run(30);
+    RequestId before = idOfClock(-15_000);
+    erase("ann", true);
+    stepBack(25);
+    assertEquals(1, rig.callFromNewClient("note", "bob", "fresh", 1));
+    rig.run(4);
+
+    assertErased(rig.await(rig.send(before, "note", "ann", "secret", 1)));
+  }
+
+  private void stepBack(int seconds) {
+    rig.world.machines().forEach(machine -> machine.clock().jump(Duration.ofSeconds(-seconds)));
+    rig.run(2);
+    rig.ask(new OperatorMessage.AcceptClocks(), OperatorMessage.Reply.class);
+    rig.run(3);
   }
 
   @Test

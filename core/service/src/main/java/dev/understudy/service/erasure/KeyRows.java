@@ -6,6 +6,7 @@ import dev.understudy.api.Rows;
 import dev.understudy.service.consumers.GroupRows;
 import dev.understudy.service.encoding.ScopedName;
 import dev.understudy.service.events.EventRows;
+import dev.understudy.service.events.EventWriter;
 import dev.understudy.service.rows.RowLimits;
 import dev.understudy.service.rows.SystemGroups;
 import dev.understudy.service.rows.SystemRows;
@@ -127,10 +128,9 @@ public final class KeyRows {
       return false;
     }
     byte[] events = EventRows.groupOf(utf8);
-    boolean sharesEvents =
-        schema.services().stream().anyMatch(each -> !isMeant(each) && schema.hasEventsIn(each));
+    boolean sharesEvents = sharesEvents();
     if (sharesEvents && groups.remove(events)) {
-      EventRows.blank(store.system(events), services);
+      EventRows.blank(store, utf8, services);
     }
     for (byte[] group : groups) {
       if (changedBytes >= enoughBytes) {
@@ -144,6 +144,23 @@ public final class KeyRows {
       GroupRows.erase(store, key);
     }
     return true;
+  }
+
+  /**
+   * Follows {@link #erase} where that has left the events their places. It adds a blank one, by
+   * which a reader that has got all the others learns of it.
+   */
+  public void tellReaders(long wallMillis, long dateMillis, long seed) {
+    if (sharesEvents()) {
+      services.stream()
+          .filter(schema::hasEventsIn)
+          .forEach(
+              each -> new EventWriter(store).emitBlank(utf8, each, wallMillis, dateMillis, seed));
+    }
+  }
+
+  private boolean sharesEvents() {
+    return schema.services().stream().anyMatch(each -> !isMeant(each) && schema.hasEventsIn(each));
   }
 
   /** One by one, since the due index and the counts of overdue calls follow each. */

@@ -28,6 +28,9 @@ public final class EventRows {
 
   private static final int NAME_BYTES = 2 * Long.BYTES;
 
+  /** About what is held for each event that is being blanked. */
+  private static final int BLANK_HEAP_BYTES = 128;
+
   /** Sorts behind every event. */
   static final byte[] END = {Byte.MAX_VALUE};
 
@@ -99,7 +102,8 @@ public final class EventRows {
    * Takes the values out of those services' events. The rows stay until they expire, since the
    * readers of other services go on from them.
    */
-  public static void blank(Rows ofKey, List<String> services) {
+  public static void blank(SystemRows store, byte[] key, List<String> services) {
+    Rows ofKey = store.system(groupOf(key));
     Map<byte[], byte[]> blanks = new TreeMap<>(Arrays::compare);
     ofKey.ascend(
         nameOf(START),
@@ -109,6 +113,9 @@ public final class EventRows {
           if (services.contains(event.service()) && !event.isErased()) {
             blanks.put(
                 name, rowOf(cursorIn(row), new TaggedValue(event.service(), new byte[0]).encode()));
+            store.onPassedOver(Math.max(0, row.length - BLANK_HEAP_BYTES));
+          } else {
+            store.onPassedOver(name.length + row.length);
           }
           return true;
         });

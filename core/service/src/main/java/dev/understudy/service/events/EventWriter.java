@@ -4,6 +4,7 @@ import static dev.understudy.service.events.EventRows.HEAD;
 
 import dev.understudy.api.Cursor;
 import dev.understudy.api.Rows;
+import dev.understudy.service.encoding.TaggedValue;
 import dev.understudy.service.events.EventRows.FeedHead;
 import dev.understudy.service.rows.DueIndex;
 import dev.understudy.service.rows.RowLimits;
@@ -86,6 +87,14 @@ public final class EventWriter {
             doubts));
     if (dueMillis != head.dueMillis()) {
       moveDue(head.dueMillis(), dueMillis);
+    }
+  }
+
+  /** As {@link #emit}, for an erased event of a service, unless the key has never had one. */
+  public void emitBlank(byte[] key, String service, long wallMillis, long dateMillis, long seed) {
+    if (groups.system(EventRows.groupOf(key)).get(HEAD) != null) {
+      byte[] blank = new TaggedValue(service, new byte[0]).encode();
+      emit(key, blank, FeedHead.of(feed.get(HEAD)).keepMillis(), wallMillis, dateMillis, seed);
     }
   }
 

@@ -17,4 +17,7 @@ public interface SystemRows {
 
   /** Says that a row is about to be read, so that it can come from the disk with others. */
   default void expect(byte[] group, byte[] key) {}
+
+  /** Says that so much of what was just read is not kept, so that it counts towards no limit. */
+  default void onPassedOver(int bytes) {}
 }

@@ -200,7 +200,8 @@ final class PartitionWatchers implements SystemWork {
     }
     runs.forEach(this::push);
     if (!feed.isEmpty() && firsts.containsKey(FEED)) {
-      pushFeed(feed, areInOrder);
+      // An erasure may have added a blank event, which the list lacks.
+      pushFeed(feed, areInOrder && erased.isEmpty());
     }
   }
 

@@ -314,6 +314,13 @@ final class Instance {
     }
 
     @Override
+    public void onPassedOver(int bytes) {
+      if (call() instanceof StoreCall limited) {
+        limited.onPassedOver(bytes);
+      }
+    }
+
+    @Override
     public void eraseKeyIn(String name) {
       if (shared.host.events().level() < Levels.THIRD) {
         throw call()
@@ -326,6 +333,13 @@ final class Instance {
       }
       owned.erase(Long.MAX_VALUE);
       Request request = Objects.requireNonNull(call().request());
+      if (shared.host.events().level() >= Levels.FOURTH) {
+        long wallMillis = request.entry().wallMillis();
+        owned.tellReaders(
+            wallMillis,
+            undisputedMillis(wallMillis),
+            PartitionMachine.seedOf(request.entry(), request.write()));
+      }
       // Until another service is enabled, a successor may host only this one and look under the
       // key.
       boolean isAlone =

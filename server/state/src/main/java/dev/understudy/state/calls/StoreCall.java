@@ -18,6 +18,10 @@ final class StoreCall extends RowCall {
 
   private final Request request;
   private long readBytes;
+
+  /** The part of those that the call cannot keep. */
+  private long passedBytes;
+
   private long chargedReadBytes;
   private long chargedChangeBytes;
   private byte[] result = NOTHING;
@@ -129,17 +133,22 @@ final class StoreCall extends RowCall {
     }
   }
 
+  void onPassedOver(int bytes) {
+    passedBytes += bytes;
+  }
+
   @Override
   void countRead(int bytes) {
     readBytes += ROW_BYTES + bytes;
-    long uncharged = readBytes - chargedReadBytes;
+    long keptBytes = readBytes - passedBytes;
+    long uncharged = keptBytes - chargedReadBytes;
     if (uncharged > READ_STEP_BYTES) {
       long limit = runner.shared.limits.readBytes();
-      if (readBytes > limit) {
+      if (keptBytes > limit) {
         throw new Breach("read over " + (limit >> 20) + " MiB of rows");
       }
       long ofAllCalls = runner.shared.readBytes.addAndGet(uncharged);
-      chargedReadBytes = readBytes;
+      chargedReadBytes = keptBytes;
       if (ofAllCalls > limit + limit / 2) {
         throw new Crowded();
       }

@@ -81,10 +81,8 @@ public interface Engine {
   /**
    * From now on it clears its files of the rows that are deleted, within about that time. The log
    * has each change saved within a third of it.
-   *
-   * @param firstNanos when it begins with that
    */
-  default void purgeWithin(long ageNanos, long firstNanos) {}
+  default void purgeWithin(long ageNanos) {}
 
   /** As {@link NodeState#isSaturated}. */
   boolean isSaturated();

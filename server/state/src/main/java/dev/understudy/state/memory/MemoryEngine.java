@@ -115,7 +115,7 @@ public final class MemoryEngine implements Engine {
 
   /** A file that is in use at one purge is cleared by the next. */
   @Override
-  public void purgeWithin(long ageNanos, long firstNanos) {
+  public void purgeWithin(long ageNanos) {
     StoredDeadline.keep(host.env(), DEADLINE_FILE, () -> ageNanos / 4, files);
   }
 

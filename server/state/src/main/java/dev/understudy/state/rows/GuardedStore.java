@@ -36,6 +36,8 @@ public final class GuardedStore implements KeyedStore {
     List<byte[]> groupNames(byte[] prefix, int limit);
 
     void eraseKeyIn(String service);
+
+    void onPassedOver(int bytes);
   }
 
   /** For calls that earlier releases logged, which had none of those. */
@@ -85,6 +87,11 @@ public final class GuardedStore implements KeyedStore {
     requireWritable();
     running().eraseKeyIn(service);
     erasures++;
+  }
+
+  @Override
+  public void onPassedOver(int bytes) {
+    running().onPassedOver(bytes);
   }
 
   /** How often a call has erased its key. */

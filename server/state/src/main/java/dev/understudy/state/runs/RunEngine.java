@@ -290,8 +290,8 @@ public final class RunEngine implements Engine {
   }
 
   @Override
-  public void purgeWithin(long ageNanos, long firstNanos) {
-    spaceReclaimer.purgeWithin(ageNanos, firstNanos);
+  public void purgeWithin(long ageNanos) {
+    spaceReclaimer.purgeWithin(ageNanos);
   }
 
   @Override

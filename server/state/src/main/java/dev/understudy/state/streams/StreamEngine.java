@@ -349,8 +349,8 @@ public final class StreamEngine implements Engine {
   }
 
   @Override
-  public void purgeWithin(long ageNanos, long firstNanos) {
-    runs.purgeWithin(ageNanos, firstNanos);
+  public void purgeWithin(long ageNanos) {
+    runs.purgeWithin(ageNanos);
   }
 
   @Override

@@ -78,7 +78,7 @@ public final class SpaceReclaimer {
   }
 
   /** Runs are dated by the hour, so for a short time it rewrites whatever may hide a row. */
-  public void purgeWithin(long ageNanos, long firstNanos) {
+  public void purgeWithin(long ageNanos) {
     if (!MergeRule.purgesWithin(ageNanos)) {
       StoredDeadline.keep(
           env,
