@@ -113,6 +113,11 @@ final class HeapRig implements AutoCloseable {
     return new HeapRig(service, service, partitions, 3, 2 * partitions, false, 0);
   }
 
+  /** With one partition on all nodes, whose builds have that feature level. */
+  static HeapRig atLevel(BoundService service, int buildLevel) {
+    return new HeapRig(service, service, 1, 3, 3, false, 0, buildLevel);
+  }
+
   private HeapRig(
       BoundService contract,
       Service first,
@@ -121,6 +126,19 @@ final class HeapRig implements AutoCloseable {
       int size,
       boolean onDisks,
       int streams) {
+    this(contract, first, partitions, replicas, size, onDisks, streams, Environment.BUILD_LEVEL);
+  }
+
+  private HeapRig(
+      BoundService contract,
+      Service first,
+      int partitions,
+      int replicas,
+      int size,
+      boolean onDisks,
+      int streams,
+      int buildLevel) {
+    world.install(buildLevel);
     this.streams = streams;
     this.size = size;
     store = onDisks ? new DiskStore(1) : null;

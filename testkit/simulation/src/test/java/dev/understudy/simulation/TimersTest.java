@@ -10,6 +10,7 @@ import dev.understudy.api.KeyState;
 import dev.understudy.api.Timers;
 import dev.understudy.node.replica.due.DueQueue;
 import dev.understudy.protocol.LaterCalls;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.ForwardingMachine;
 import dev.understudy.service.Service;
@@ -241,13 +242,31 @@ class TimersTest {
 
   @Test
   void aTimerWaitsLikeAWriteBeforeItsPartitionGoesOnWithOneCopy() {
-    try (HeapRig rig = rigOf(Bell.InAStore.class)) {
+    try (HeapRig rig = HeapRig.atLevel(Services.bind(Bell.InAStore.class), Levels.SECOND)) {
       int primary = rig.primary();
       long start = (Long) rig.call("set", "ann", "soon", 20_000L);
       rig.run(1);
       rig.nodes.get((primary + 1) % 3).powerLoss();
       rig.nodes.get((primary + 2) % 3).powerLoss();
       rig.run(27);
+      assertEquals(0, rig.status().alone());
+      rig.run(3);
+      assertEquals(1, rig.status().alone());
+
+      assertEquals(start + 20_010.0, (double) rings(rig).get(0).millis(), 10);
+    }
+  }
+
+  /** With a log keeper, a write's wait counts from the failure (rule 1). */
+  @Test
+  void aTimerBringsALogKeeperOnceItIsDueAndNoSooner() {
+    try (HeapRig rig = rigOf(Bell.InAStore.class)) {
+      int primary = rig.primary();
+      long start = (Long) rig.call("set", "ann", "soon", 20_000L);
+      rig.run(1);
+      rig.nodes.get((primary + 1) % 3).powerLoss();
+      rig.nodes.get((primary + 2) % 3).powerLoss();
+      rig.run(18);
       assertEquals(0, rig.status().alone());
       rig.run(3);
       assertEquals(1, rig.status().alone());

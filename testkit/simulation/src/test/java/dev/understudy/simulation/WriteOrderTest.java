@@ -28,9 +28,12 @@ class WriteOrderTest {
     try (GatewayStory the = new GatewayStory()) {
       String id = the.newId();
       String unstated = "ID %s INBOX.APPEND bob hi".formatted(id);
-      assertEquals(
-          "ERR EARLY 0 1",
-          the.ask(the.connect(), unstated, append(the.newId(), id), UNREAD, append(id)));
+      String next = append(the.newId(), id);
+      Conversation sender = the.connect();
+      assertEquals("ERR ERR", the.ask(sender, unstated, next));
+      // Only that connection knows of the error, so here the partition is asked.
+      assertEquals("EARLY", the.ask(the.connect(), next));
+      assertEquals("0 1", the.ask(sender, UNREAD, append(id)));
     }
   }
 
