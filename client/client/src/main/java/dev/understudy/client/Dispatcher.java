@@ -305,8 +305,7 @@ final class Dispatcher implements NodeConnection.Listener {
         }
       }
       default -> {
-        lane.doubtsRoute = true;
-        lane.relayChoice++;
+        lane.onMisdirected(env.nanos());
         retry(call, false, "it has no serving primary");
       }
     }

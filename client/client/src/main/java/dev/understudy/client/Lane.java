@@ -408,6 +408,15 @@ final class Lane {
   }
 
   /**
+   * Comes before {@link #backOff}. The calls that were sent together move the choice of a relay on
+   * only once, or their number could bring it back to the same one each time.
+   */
+  void onMisdirected(long now) {
+    doubtsRoute = true;
+    relayChoice += now >= resumeNanos ? 1 : 0;
+  }
+
+  /**
    * Waits longer after a refusal, and shrinks the window to what the primary took. One pause covers
    * all the calls that were sent together.
    */

@@ -156,6 +156,19 @@ class ClientTest {
     assertEquals(relayed, cluster.nodes.get(1).relayed);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void theNextRelayIsTriedHoweverManyCallsOneRefusesAtOnce(int refusing) {
+    Client client = warmClient();
+    cluster.nodes.get(refusing).relays = false;
+    cluster.nodes.get(refusing).knowsRoutes = false;
+    world.cut(List.of(cluster.clientMachine), List.of(primary.machine));
+    for (int i = 0; i < 4; i++) {
+      client.write("k", COMMAND, record);
+    }
+    expect(ofSeconds(2), Outcome.OK, Outcome.OK, Outcome.OK, Outcome.OK);
+  }
+
   @Test
   void relayingStartsSoonerAroundACutThanAroundAPause() {
     Client client = warmClient();

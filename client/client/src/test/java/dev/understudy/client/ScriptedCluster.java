@@ -133,6 +133,7 @@ final class ScriptedCluster {
     boolean holdsRequests;
 
     boolean hearsNews = true;
+    boolean relays = true;
 
     /** While this holds, the node refuses requests as it does a crowd's. */
     BooleanSupplier crowded = () -> false;
@@ -220,7 +221,7 @@ final class ScriptedCluster {
       Status status = Status.NOT_PRIMARY;
       if (primary.id == id) {
         status = script.apply(request);
-      } else if (request.relay()) {
+      } else if (request.relay() && relays) {
         relayed++;
         status = primary.machine.isRunning() ? primary.script.apply(request) : afterLostRelay;
       } else if (knowsRoutes) {
