@@ -6,10 +6,10 @@
 
 **Cause.** Hosts were compared as text. No other place compares them.
 
-**Fix.** Each process tells the managers a hash of its resolved address and of its kernel's boot id. A match of either, or of the name, rules a keeper out (`SharedMachines`), unless all nodes share that sign. A loopback address is no sign. Among the others, one in another zone and on another kernel comes first.
+**Fix.** Each process tells the managers a hash of its resolved address and of its kernel's boot id. A match of either, or of the name, rules a keeper out (`SharedMachines`), unless all nodes share that sign. A loopback address is no sign. Among the others, one on another kernel comes first, and then one in another zone.
 
 The signs are stored, since a new leader must know those of dead nodes to tell a trial from a last node. They also come with each report, since a roll restarts the nodes under managers that drop them.
 
-**Cost.** About 11 bytes in each report. Containers that all share a host, which reboots, look like two machines until all nodes have started again, and a last node's writes wait meanwhile. Two virtual machines on one host are not recognised, but for their zone.
+**Cost.** About 11 bytes in each report. [A reboot of the only host](rebooted-host-gets-no-log-keeper.md) needs a rule of its own. Two virtual machines on one host are not recognised, but for their zone.
 
 **Tests.** `LogKeeperTest.norIsOneThatSharesItsAddressOrItsKernel` and `aKernelThatAllNodesShareRulesNoManagerOut`.

@@ -6,8 +6,8 @@
 
 **Cause.** The try had a fixed length, in which the whole log had to be fetched.
 
-**Fix.** A node reports the takeovers that have just been given entries, and a try ends 5 s after the last such report. Nobody writes to that log meanwhile, so the fetch ends.
+**Fix.** A node reports the takeovers that have just been given entries, and a try ends 5 s after the last such report. A long one is [cut into pieces](try-beyond-a-cut-has-no-bound.md).
 
-**Cost.** Writes wait for the fetch, which can exceed 15 s on a slow link. To fetch before the primary is deposed would avoid that, and is not built: a former has no attachment to the keeper until it leads.
+**Cost.** Calls wait for each try. To fetch before the primary is deposed would avoid that, and is not built: a former has no attachment to the keeper until it leads.
 
 **Test.** `LogKeeperTest.alsoIfTheyNeedLongToFetchIt`.

@@ -353,6 +353,46 @@ class LogKeeperTest {
     }
   }
 
+  /** The log takes 30 s. */
+  @Test
+  void theLastNodeServesBetweenTheirTries() {
+    try (Story story = new Story(1, "fleet.network_mbit", 20)) {
+      returnToALongLog(story, 135);
+      for (int write = 0; write < 500 && story.config().hasLogKeeper(); write++) {
+        assertIsSavedInTime(story);
+        story.run(ofMillis(200));
+      }
+      assertFalse(story.config().hasLogKeeper());
+    }
+  }
+
+  @Test
+  void oneThatLosesTheManagersWhileItFetchesGivesThePartitionBack() {
+    try (Story story = new Story(1, "fleet.network_mbit", 20)) {
+      int last = story.primary();
+      returnToALongLog(story, 45);
+      story.await(() -> story.primary() != last);
+      story.run(ofSeconds(3));
+      story.world.cut(List.of(story.node(story.primary())), story.managers());
+      assertIsSavedInTime(story);
+    }
+  }
+
+  private static void returnToALongLog(Story story, int writes) {
+    List<Integer> absent = story.backups();
+    absent.forEach(backup -> story.stop(backup, Machine::kill));
+    story.client.append("beside a manager");
+    IntStream.range(0, writes).forEach(write -> story.client.append("x".repeat(550_000)));
+    returnBeyondACut(story, absent);
+  }
+
+  private static void assertIsSavedInTime(Story story) {
+    long begun = story.world.nanos();
+    story.client.append("meanwhile");
+    long waitedNanos = story.world.nanos() - begun;
+    assertTrue(waitedNanos < ofSeconds(15).toNanos(), "a write has waited " + waitedNanos + " ns");
+  }
+
   /** The only former with a state left before a write that the log keeper lacks. */
   @Test
   void oneThatCannotIsTriedOnlyOnce() {
@@ -519,6 +559,40 @@ class LogKeeperTest {
       all.forEach(each -> each.show(new MachineSigns(all.indexOf(each) + 1, 200)));
       story.run(ofSeconds(6));
       leaveOneNode(story);
+    }
+  }
+
+  @Test
+  void norDoesItAfterARebootThatOneNodeHasMissed() {
+    try (Story story = new Story(1)) {
+      List<Machine> all = new ArrayList<>(story.nodes());
+      all.addAll(story.managers());
+      all.forEach(each -> each.show(new MachineSigns(all.indexOf(each) + 1, 200)));
+      story.run(ofSeconds(6));
+      story.stop(0, Machine::kill);
+      story.client.append(BOTH.get(0));
+
+      all.forEach(each -> each.show(new MachineSigns(all.indexOf(each) + 1, 201)));
+      List.of(1, 2).forEach(node -> story.stop(node, Machine::kill));
+      List.of(1, 2).forEach(story::start);
+      story.run(ofSeconds(10));
+      story.stop(1, Machine::kill);
+      assertIsSavedInTime(story);
+    }
+  }
+
+  /** All nodes share a kernel, so it rules nobody out. All are in one zone, too. */
+  @Test
+  void butAManagerOnAnotherKernelComesFirst() {
+    try (Story story = new Story(1)) {
+      List<Machine> all = new ArrayList<>(story.nodes());
+      all.addAll(story.managers());
+      all.forEach(each -> each.show(new MachineSigns(all.indexOf(each) + 1, 200)));
+      int apart = story.cluster.managerLeader();
+      story.managers().get(apart).show(new MachineSigns(100, 201));
+      story.run(ofSeconds(6));
+      leaveOneNode(story);
+      assertEquals(NodeIds.logKeeperOf(apart), story.logKeeper());
     }
   }
 

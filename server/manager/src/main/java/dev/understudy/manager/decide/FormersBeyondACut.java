@@ -18,13 +18,38 @@ final class FormersBeyondACut {
 
   private static final long LOOK_NANOS = 1_000_000_000L;
 
+  /** Nobody is served during a try, and the way back must fit into P4's limit too. */
+  private static final long LONGEST_TRY_NANOS = 10_000_000_000L;
+
+  /** The last node serves for about this long between two tries. */
+  private static final long PAUSE_NANOS = 5_000_000_000L;
+
   private final PartitionFacts facts;
 
   /**
-   * By partition, when the try of each ends. Only a try shows whether the log keeper's entries go
-   * on from a former's own, and writes wait for each.
+   * By partition, the last try of each life. Only a try shows whether the log keeper's entries go
+   * on from a former's own, and calls wait for each, so only one that was cut short is repeated.
    */
-  private final Map<Integer, Map<Member, Long>> tried = new HashMap<>();
+  private final Map<Integer, Map<Member, Try>> tried = new HashMap<>();
+
+  private static final class Try {
+    private final long limitNanos;
+    private long neededUntilNanos;
+
+    Try(long nowNanos) {
+      limitNanos = nowNanos + LONGEST_TRY_NANOS;
+      neededUntilNanos = nowNanos + TRY_NANOS;
+    }
+
+    long endNanos() {
+      return Math.min(neededUntilNanos, limitNanos);
+    }
+
+    /** What it has fetched stays in its log, so the next try goes on from there. */
+    boolean isCutShort() {
+      return neededUntilNanos > limitNanos;
+    }
+  }
 
   FormersBeyondACut(PartitionFacts facts) {
     this.facts = facts;
@@ -32,22 +57,21 @@ final class FormersBeyondACut {
 
   /** Whether its primary is such a former, whose cut from the member it replaces is no news. */
   boolean isTrying(Draft draft) {
-    Map<Member, Long> ends = tried.isEmpty() ? null : tried.get(draft.partition);
-    Long endNanos = ends == null ? null : ends.get(draft.primary());
-    if (ends == null || endNanos == null) {
+    Try current = tried.isEmpty() ? null : triesOf(draft).get(draft.primary());
+    long now = facts.agenda.now();
+    if (current == null || now >= current.endNanos()) {
       return false;
     }
     ReportMessage.Report report = facts.view(draft.primary()).report();
     if (report != null && report.fetching().contains(draft.partition)) {
-      // What it has fetched shows that the logs join, and nobody writes to them meanwhile.
-      endNanos = facts.agenda.now() + TRY_NANOS;
-      ends.put(draft.primary(), endNanos);
+      current.neededUntilNanos = now + TRY_NANOS;
     }
-    if (facts.agenda.now() >= endNanos) {
-      return false;
-    }
-    facts.agenda.reviewAt(draft.partition, Math.min(endNanos, facts.agenda.now() + LOOK_NANOS));
+    facts.agenda.reviewAt(draft.partition, Math.min(current.endNanos(), now + LOOK_NANOS));
     return true;
+  }
+
+  private Map<Member, Try> triesOf(Draft draft) {
+    return tried.getOrDefault(draft.partition, Map.of());
   }
 
   /** For a partition whose primary is in office. */
@@ -58,13 +82,21 @@ final class FormersBeyondACut {
     } else if (draft.hasNewTerm() || !StandIns.isNeeded(draft) || !draft.dismissed.isEmpty()) {
       return;
     }
+    long dueNanos =
+        triesOf(draft).values().stream()
+            .mapToLong(each -> each.endNanos() + PAUSE_NANOS)
+            .max()
+            .orElse(0);
+    if (!facts.hasPassed(dueNanos, draft)) {
+      return;
+    }
     for (int i = draft.formers().size() - 1; i >= 0; i--) {
       NodeView former = facts.view(draft.formers().get(i));
       if (mayTry(former, draft) && reachesASecondNode(former, draft)) {
         facts.agenda.reached("manager: a former beyond a cut is tried");
         tried
             .computeIfAbsent(draft.partition, absent -> new HashMap<>())
-            .put(former.life(), facts.agenda.now() + TRY_NANOS);
+            .put(former.life(), new Try(facts.agenda.now()));
         draft.appoint(former.life(), false);
         return;
       }
@@ -73,9 +105,10 @@ final class FormersBeyondACut {
 
   /** One that counts as lost, or was still copying, may have a state all the same. */
   private boolean mayTry(NodeView former, Draft draft) {
+    Try last = triesOf(draft).get(former.life());
     return PartitionFacts.any(draft.formers(), former.life()::sameDisk)
         && facts.isOutOfReach(draft, former)
-        && !tried.getOrDefault(draft.partition, Map.of()).containsKey(former.life())
+        && (last == null || last.isCutShort())
         && facts.mayLead(draft, former.node())
         && facts.confirm(former.life(), draft);
   }

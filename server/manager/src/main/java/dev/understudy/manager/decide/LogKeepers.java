@@ -133,7 +133,8 @@ public final class LogKeepers {
             Comparator.comparingLong((NodeView keeper) -> failedNanos(keeper, draft))
                 .thenComparing(LogKeepers::isFull)
                 .thenComparing(keeper -> draft.names(keeper.node()))
-                .thenComparing(keeper -> SharedMachines.areNear(keeper.record(), primary))
+                .thenComparing(keeper -> SharedMachines.shareAKernel(keeper.record(), primary))
+                .thenComparing(keeper -> keeper.record().rack().zone() == primary.rack().zone())
                 .thenComparing(keeper -> keeper.node() == ofLeader)
                 .thenComparingInt(NodeView::node))
         .ifPresent(

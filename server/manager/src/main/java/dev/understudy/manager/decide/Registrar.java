@@ -240,6 +240,7 @@ final class Registrar {
           round.draft(partition).touched = true;
         }
       }
+      SharedMachines.onRestarted(view.record(), form.machine(), fleet);
       // The reviews that this asks for may wait, and then serve all members that have restarted.
       fleet.update(view, record);
       fleet.witness(mark);

@@ -1,5 +1,8 @@
 package dev.understudy.manager.decide;
 
+import dev.understudy.env.MachineSigns;
+import dev.understudy.manager.health.Fleet;
+import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.state.NodeRecord;
 import java.util.List;
 
@@ -17,13 +20,27 @@ final class SharedMachines {
     }
     return shareAnAddress(one, node)
         || (shareAKernel(one, node)
-            && allNodes.stream()
-                .anyMatch(each -> each.machine().kernelBoot() != 0 && !shareAKernel(each, node)));
+            && allNodes.stream().anyMatch(each -> isOnAnotherKernel(each, node)));
   }
 
-  /** Whether any one failure is known to reach both, though they may count as two machines. */
-  static boolean areNear(NodeRecord one, NodeRecord other) {
-    return one.rack().zone() == other.rack().zone() || shareAKernel(one, other);
+  /**
+   * Comes before a node's new signs are stored. If it has left the kernel that all nodes shared,
+   * their host has rebooted, and those that are still away must not pass for another machine.
+   */
+  static void onRestarted(NodeRecord before, MachineSigns now, Fleet fleet) {
+    if (before.machine().kernelBoot() != now.kernelBoot()
+        && fleet.views().stream().noneMatch(view -> isOnAnotherKernel(view.record(), before))) {
+      for (NodeView view : fleet.views()) {
+        NodeRecord each = view.record();
+        if (each.node() != before.node() && shareAKernel(each, before)) {
+          fleet.update(view, each.on(new MachineSigns(each.machine().address(), 0)));
+        }
+      }
+    }
+  }
+
+  private static boolean isOnAnotherKernel(NodeRecord one, NodeRecord other) {
+    return one.machine().kernelBoot() != 0 && !shareAKernel(one, other);
   }
 
   private static boolean shareAnAddress(NodeRecord one, NodeRecord other) {
@@ -31,7 +48,7 @@ final class SharedMachines {
         || match(one.machine().address(), other.machine().address());
   }
 
-  private static boolean shareAKernel(NodeRecord one, NodeRecord other) {
+  static boolean shareAKernel(NodeRecord one, NodeRecord other) {
     return match(one.machine().kernelBoot(), other.machine().kernelBoot());
   }
 
