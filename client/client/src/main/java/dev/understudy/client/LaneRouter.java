@@ -73,7 +73,8 @@ final class LaneRouter {
     boolean cutOff = primary != null && primary.isCutOff() && !primary.isSuspected();
     if (unreachable >= (cutOff ? RELAY_AROUND_CUT_AFTER_NANOS : RELAY_AFTER_NANOS)) {
       chosen = relay(lane, now);
-      chosen = chosen == null && unreachable >= RELAY_BY_ANY_AFTER_NANOS ? anyRelay(lane) : chosen;
+      chosen =
+          chosen == null && unreachable >= RELAY_BY_ANY_AFTER_NANOS ? anyRelay(lane, now) : chosen;
       // Looking at the backups may have evicted the primary's link.
       chosen = chosen == null ? links.to(node) : chosen;
     }
@@ -106,14 +107,17 @@ final class LaneRouter {
     return null;
   }
 
-  private @Nullable NodeConnection anyRelay(Lane lane) {
+  private @Nullable NodeConnection anyRelay(Lane lane, long now) {
     List<NodeConnection> well =
         links.someThatAreWell(FEW_NODES + 1).stream()
             .sorted(Comparator.comparingInt(link -> link.node))
             .toList();
-    return well.isEmpty() || well.size() > FEW_NODES
-        ? null
-        : well.get(Math.floorMod(lane.relayChoice, well.size()));
+    if (well.size() > FEW_NODES) {
+      return null;
+    }
+    // A former member was dropped on a complaint, which stands until this client hears from it.
+    links.suspected().forEach(link -> link.probe(now));
+    return well.isEmpty() ? null : well.get(Math.floorMod(lane.relayChoice, well.size()));
   }
 
   /** Asks the partition's replicas, or failing them a manager, as far as that is due. */

@@ -93,6 +93,10 @@ final class NodeConnections {
     return leastRecentFirst.values().stream().filter(NodeConnection::isWell).limit(most).toList();
   }
 
+  List<NodeConnection> suspected() {
+    return leastRecentFirst.values().stream().filter(NodeConnection::isSuspected).toList();
+  }
+
   private boolean hasRoom() {
     return waitingNodes.isEmpty() && (leastRecentFirst.size() < limit || evict());
   }

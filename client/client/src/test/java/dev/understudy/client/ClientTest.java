@@ -170,6 +170,23 @@ class ClientTest {
   }
 
   @Test
+  void aFormerMemberRelaysAlthoughThePrimaryOnceComplainedOfIt() {
+    Client client = warmClient();
+    for (int node : List.of(1, 0)) {
+      cluster.appoint(new Route(3 - node, node, List.of()));
+      client.write("k", COMMAND, record);
+      expect(ofSeconds(1), Outcome.OK);
+    }
+    world.runFor(ofSeconds(2));
+    primary.complainOf(1);
+    world.runFor(ofMillis(100));
+    world.cut(
+        List.of(cluster.clientMachine), List.of(primary.machine, cluster.nodes.get(2).machine));
+    client.write("k", COMMAND, record);
+    expect(ofSeconds(6), Outcome.OK);
+  }
+
+  @Test
   void relayingStartsSoonerAroundACutThanAroundAPause() {
     Client client = warmClient();
     primary.machine.pause();
