@@ -28,7 +28,7 @@ Since the last machine no longer goes on alone, the second and third case also w
 | One of five nodes is killed, with two replicas and `min_copies = 2` | 15.7 to 17.6 s | 12.2 to 16.0 s | 13.8 to 16.0 s |
 | No failure, one replica, constant flushes | 5.6 to 6.1 s | 3.3 to 3.9 s | 3.3 to 4.0 s |
 
-In seed 305000014449, the balancer twice moved a primary to and from a slow disk just after an outage, and each handover cut off the backlog before its commit. That is not mended.
+In seed 305000014449, the balancer twice moved a primary to and from a slow disk just after an outage, and each handover cut off the backlog before its commit. Such a node [no longer gets one](bugs/backlog-beside-a-slow-disk-ends-late.md) for even counts, but that seed has not been run since.
 
 ## Lost packets
 

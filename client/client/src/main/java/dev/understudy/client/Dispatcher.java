@@ -261,7 +261,7 @@ final class Dispatcher implements NodeConnection.Listener {
         link.outbox.giveUps.onGivenUp(call, links.recentNanos);
       }
       link.outbox.onAnswered(
-          tookNanos, shedder.patienceNanos(links.recentNanos), links.recentNanos);
+          tookNanos, call.id != null, shedder.patienceNanos(links.recentNanos), links.recentNanos);
       call.keepResultIfWanted(response.body().length);
       finish(call, Outcome.OK, response.body());
       if (lane.hasUnsent() && lane.turn == null) {

@@ -71,11 +71,11 @@ final class SendQueue {
     return hasRoom;
   }
 
-  void onAnswered(long tookNanos, long patienceNanos, long now) {
+  void onAnswered(long tookNanos, boolean isWrite, long patienceNanos, long now) {
     answeredNanos = now;
     latestTookNanos = tookNanos;
     long mostNanos = giveUps.areLasting(now) ? GiveUps.PATIENCE_NANOS : Long.MAX_VALUE;
-    window.onAnswered(tookNanos, inUse, Math.min(mostNanos, patienceNanos), now);
+    window.onAnswered(tookNanos, isWrite, inUse, Math.min(mostNanos, patienceNanos), now);
   }
 
   void onTimedOut() {

@@ -20,13 +20,33 @@ final class Window {
   int share = Share.MOST_CALLS;
 
   private int calls = USUAL_CALLS;
-  private long quickestNanos = Long.MAX_VALUE;
-  private long quickestBeforeNanos = Long.MAX_VALUE;
+  private final Quickest quickestCall = new Quickest();
+  private final Quickest quickestWrite = new Quickest();
   private long periodEndNanos;
   private int setbacks;
 
   /** What an answer took even with the least calls in flight, unless one has been quicker since. */
   private long unavoidableNanos;
+
+  /** The quickest answer of this period and the one before. */
+  private static final class Quickest {
+    private long latestNanos = Long.MAX_VALUE;
+    private long earlierNanos = Long.MAX_VALUE;
+
+    void beginPeriod() {
+      earlierNanos = latestNanos;
+      latestNanos = Long.MAX_VALUE;
+    }
+
+    void add(long tookNanos) {
+      latestNanos = Math.min(latestNanos, tookNanos);
+    }
+
+    long nanosOr(long otherNanos) {
+      long nanos = Math.min(latestNanos, earlierNanos);
+      return nanos == Long.MAX_VALUE ? otherNanos : nanos;
+    }
+  }
 
   int calls() {
     return Math.min(calls, share);
@@ -37,14 +57,17 @@ final class Window {
    *
    * @param patienceNanos how long a queue the client can afford
    */
-  void onAnswered(long tookNanos, int inUse, long patienceNanos, long now) {
+  void onAnswered(long tookNanos, boolean isWrite, int inUse, long patienceNanos, long now) {
     if (now >= periodEndNanos) {
       periodEndNanos = now + PERIOD_NANOS;
-      quickestBeforeNanos = quickestNanos;
-      quickestNanos = Long.MAX_VALUE;
+      quickestCall.beginPeriod();
+      quickestWrite.beginPeriod();
     }
-    quickestNanos = Math.min(quickestNanos, tookNanos);
-    long usualNanos = Math.min(quickestNanos, quickestBeforeNanos);
+    quickestCall.add(tookNanos);
+    if (isWrite) {
+      quickestWrite.add(tookNanos);
+    }
+    long usualNanos = quickestCall.nanosOr(tookNanos);
     unavoidableNanos =
         inUse <= Share.LEAST_CALLS ? usualNanos : Math.min(unavoidableNanos, tookNanos);
     long queuedNanos = tookNanos - unavoidableNanos;
@@ -53,7 +76,9 @@ final class Window {
     } else if (calls < USUAL_CALLS) {
       calls += queuedNanos < patienceNanos / 2 ? 1 : 0;
     } else {
-      boolean grows = tookNanos - QUEUE_NANOS < usualNanos && 2 * inUse >= calls;
+      // A sync is no queue. Writes and the reads behind them wait for one, but some reads do not.
+      boolean isPrompt = tookNanos - QUEUE_NANOS < quickestWrite.nanosOr(usualNanos);
+      boolean grows = isPrompt && 2 * inUse >= calls;
       resize(Math.max(USUAL_CALLS, calls + (grows ? 1 : -1)));
     }
   }

@@ -3,6 +3,7 @@ package dev.understudy.simulation;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
@@ -11,6 +12,7 @@ import dev.understudy.protocol.operations.Event;
 import dev.understudy.workload.report.Report;
 import dev.understudy.workload.scenario.Scenario;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,6 +69,28 @@ class BalanceByWaitTest {
       fleet.story.await(() -> fleet.led(2) == 3 * BusyFleet.EVEN_SHARE);
 
       fleet.story.await(() -> fleet.led(2) - fleet.led(1) <= 6);
+    }
+  }
+
+  @Test
+  void aNodeWithAFarSlowerDiskGetsItsShareOnlyOnceThatIsQuick() {
+    try (Story story =
+        new Story(
+            1, "fleet.racks", 2, "fleet.replicas", 2, "fleet.nodes", 2, "fleet.partitions", 4)) {
+      BooleanSupplier leadsSome =
+          () -> story.configs().anyMatch(each -> each.primary().node() == 0);
+      story.stop(0, Machine::kill);
+      story.await(() -> !leadsSome.getAsBoolean());
+      story.start(0);
+      story.node(0).drive().slow(ofMillis(300));
+      for (int step = 0; step < 300; step++) {
+        story.run(ofMillis(100));
+        assertFalse(leadsSome.getAsBoolean());
+      }
+      assertTrue(story.configs().allMatch(each -> each.members().size() == 2));
+
+      story.node(0).drive().slow(ofMillis(1));
+      story.await(leadsSome);
     }
   }
 

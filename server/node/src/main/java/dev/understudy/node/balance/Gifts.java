@@ -143,6 +143,9 @@ final class Gifts {
     if (host.catchUps.isBehind(to.link)) {
       // Its time is needed for that, as writes have fewer copies meanwhile, or wait for it.
       return;
+    } else if (to.link.isFarBehind()) {
+      // Calls would wait for its syncs in the handover, and again when it is set aside for them.
+      return;
     }
     int most =
         Math.min(

@@ -87,6 +87,11 @@ public final class Link implements Channel.Handler<PeerMessage> {
     return timeliness.isLate();
   }
 
+  /** Whether the peer says that a write spends far longer there than it does here. */
+  public boolean isFarBehind() {
+    return links.gauge.isFarBehind(news.disk().usualNanos());
+  }
+
   /** Whether the connection keeps losing packets, for which either end may be to blame. */
   public boolean isLossy() {
     return loss.goesOn();
@@ -371,9 +376,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
     if (!toldTime && news.clock() != null) {
       links.clocks.onFirstReading();
     }
-    if (links.disk.isOutdoneHere(beat.disk())
-        || links.gauge.isFarBehind(beat.disk().usualNanos())
-        || isSaturated()) {
+    if (links.disk.isOutdoneHere(beat.disk()) || isFarBehind() || isSaturated()) {
       watch.onUnsteady();
     }
     heartbeats.onReceived(beat.urgent(), now);
