@@ -108,6 +108,20 @@ class SimOfOwnCodeTest {
     assertTrue(mended.contains("not the run that was saved"), mended);
   }
 
+  @Test
+  void enumsHaveOneHashInEveryRunAndOtherObjectsTheirOwn() throws Exception {
+    String hashing =
+        """
+        enum Kind { LETTER }
+        var hashes = new HashSet<Integer>();
+        for (int i = 0; i < 9; i++) hashes.add(new Object().hashCode());
+        if (hashes.size() == 1
+            || Kind.LETTER.hashCode() != "LETTER".hashCode()
+            || java.time.Month.MAY.hashCode() != "MAY".hashCode()) throw new AssertionError()""";
+
+    sim(build(hashing, "A", "Long"), scenario()).exits(0);
+  }
+
   private static int firstIn(String said) {
     return Integer.parseInt(said.replaceFirst("(?s).*?Error: first ([0-9]+).*", "$1"));
   }
