@@ -19,9 +19,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -89,18 +89,27 @@ public final class StoredStates {
 
   private static Judge judgeWith(Service code, Demands demands) {
     return (states, partition) -> {
-      Runnable writes = () -> states.forEach(state -> rehearse(code, state, demands));
-      long seconds = Partitions.USUAL_PATIENCE.toSeconds();
-      Throwable dropped =
-          Waiting.inBackground("check", Executors.callable(writes))
-              .orTimeout(seconds, TimeUnit.SECONDS)
-              .handle((none, failure) -> failure)
-              .join();
-      if (dropped instanceof TimeoutException) {
-        throw new Failure(
-            "the service's load or save has not ended after %d s, in partition %d"
-                .formatted(seconds, partition));
+      AtomicLong beganNanos = new AtomicLong(System.nanoTime());
+      Runnable writes =
+          () -> {
+            for (byte[] state : states) {
+              beganNanos.set(System.nanoTime());
+              rehearse(code, state, demands);
+            }
+          };
+      CompletableFuture<?> check = Waiting.inBackground("check", Executors.callable(writes));
+      // The limit is for one state, since a batch may have thousands.
+      while (!check
+          .handle((none, failure) -> true)
+          .completeOnTimeout(false, 1, TimeUnit.SECONDS)
+          .join()) {
+        if (System.nanoTime() - beganNanos.get() > Partitions.USUAL_PATIENCE.toNanos()) {
+          throw new Failure(
+              "the service's load or save has not ended after %d s, in partition %d"
+                  .formatted(Partitions.USUAL_PATIENCE.toSeconds(), partition));
+        }
       }
+      Throwable dropped = check.handle((none, failure) -> failure).join();
       return dropped == null ? null : "a write " + Invocation.describe(dropped);
     };
   }

@@ -10,7 +10,6 @@ import dev.understudy.state.saved.Saving;
 import dev.understudy.state.work.Invocation;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +17,17 @@ import org.jspecify.annotations.Nullable;
 final class WriteRehearsal implements StoredStateScan.Taker {
   private static final long LONGEST_SECONDS = 60;
 
+  /** Merges and copies share the thread, and the limit above must not count many sound states. */
+  private static final long TURN_NANOS = 50_000_000;
+
   private final Environment env;
   private final Service service;
   private final long callNanos;
   private final int partition;
   private final Runnable then;
+
+  /** How many states have passed in one turn, and why the next has not, if it was tried. */
+  private record Turn(int passed, @Nullable String objection) {}
 
   WriteRehearsal(Environment env, Service service, long callNanos, int partition, Runnable then) {
     this.env = env;
@@ -58,19 +63,30 @@ final class WriteRehearsal implements StoredStateScan.Taker {
             LONGEST_SECONDS * 1_000_000_000,
             () -> refuse("its load or save has not ended after " + LONGEST_SECONDS + " s"));
     env.offloadBulk(
-        () -> objectionTo(code, states),
-        objection -> {
+        () -> takeTurn(code, states),
+        turn -> {
           limit.cancel();
-          objection.ifPresentOrElse(this::refuse, passed);
+          if (turn.objection != null) {
+            refuse(turn.objection);
+          } else if (turn.passed < states.size()) {
+            rehearse(code, states.subList(turn.passed, states.size()), passed);
+          } else {
+            passed.run();
+          }
         });
   }
 
-  private Optional<String> objectionTo(Service code, List<byte[]> states) {
+  private Turn takeTurn(Service code, List<byte[]> states) {
+    long beganNanos = env.nanos();
+    int passed = 0;
     try {
-      states.forEach(state -> Saving.rehearseWrite(code, state, callNanos, env::nanos));
-      return Optional.empty();
+      while (passed < states.size() && (passed == 0 || env.nanos() - beganNanos < TURN_NANOS)) {
+        Saving.rehearseWrite(code, states.get(passed), callNanos, env::nanos);
+        passed++;
+      }
+      return new Turn(passed, null);
     } catch (RuntimeException | Error dropped) {
-      return Optional.of("a write " + Invocation.describe(dropped));
+      return new Turn(passed, "a write " + Invocation.describe(dropped));
     }
   }
 
