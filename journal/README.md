@@ -113,12 +113,16 @@ One file for each design decision: the problem, the options tried with their num
 - [A disk store of our own](store-of-runs.md)
 - [Parity beside each file of runs](parity.md)
 - [A damaged primary is mended from a damaged peer](mending-from-a-damaged-peer.md)
+- [Rows that no replica can read](lost-rows.md)
 - [A log that waits for a copy in vain](logs-without-a-state.md)
 - [Results of lagging replicas](results-of-lagging-replicas.md)
 - [A repair may fill a small disk up to its reserve](repairs-on-small-disks.md)
 - [A write for every key](for-each.md)
 - [Importing files](import.md)
+- [How an import knows that a file overlaps another](files-that-overlap.md)
 - [Erasing a key](erasure.md)
+- [Where an erasure's fence lies](erasure-fences.md)
+- [Deadlines that a restart does not begin anew](stored-deadlines.md)
 - [Readers of the log](log-readers.md)
 - [Reads from the disk](cold-reads.md)
 - [Nodes with far more data than memory](large-nodes.md)

@@ -7,6 +7,7 @@ import dev.understudy.api.Events;
 import dev.understudy.api.Key;
 import dev.understudy.api.Store;
 import dev.understudy.api.Write;
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.wire.Encoder;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,16 @@ class EventTypeTest {
         assertThrows(IllegalArgumentException.class, () -> before.serviceWith(Mail.Sent.class))
             .getMessage());
     assertEquals("Mail", typeOf(StoredHub.class, StoredMail.class).serviceWith(Mail.Sent.class));
+  }
+
+  /** The events of a service that is yet to be added. */
+  record Parcel(String service) {}
+
+  @Test
+  @ExpectedToFail(value = "such a class goes by its shape", with = "nothing was thrown")
+  void norDoesOneInNoInterface() {
+    EventType before = typeOf(StoredHub.class);
+    assertThrows(IllegalArgumentException.class, () -> before.serviceWith(Parcel.class));
   }
 
   @Test

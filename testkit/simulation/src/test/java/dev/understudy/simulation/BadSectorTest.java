@@ -10,6 +10,7 @@ import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.Monitor;
 import dev.understudy.env.Environment.Level;
 import dev.understudy.log.SharedLog;
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.state.memory.Pack;
 import java.nio.charset.StandardCharsets;
@@ -225,6 +226,24 @@ class BadSectorTest {
       story.run(ofSeconds(30));
 
       assertEquals(0, story.count(logged(Level.ALARM, GIVES_UP)));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it may start only beside two whole members",
+      with = "still waiting",
+      at = "isComplete")
+  void itBecomesTheSecondCopyBesideThatOne() {
+    try (Story story = new Story(1)) {
+      IntStream.range(0, 20).forEach(i -> story.client.append(i + "x".repeat(1000)));
+      story.client.append("the last");
+      List.of(0, 1).forEach(node -> story.stop(node, Machine::kill));
+      story.client.append("beside a log keeper");
+
+      startWithAnUnreadEnd(story, List.of(0));
+
+      story.await(() -> story.config().isComplete(0));
     }
   }
 

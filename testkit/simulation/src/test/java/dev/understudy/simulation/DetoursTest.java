@@ -4,12 +4,18 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
 import dev.understudy.api.Cursor;
+import dev.understudy.client.Client;
 import dev.understudy.emulator.Machine;
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
+import dev.understudy.service.consumers.ConsumerMessage.Kind;
+import dev.understudy.service.consumers.GroupCommand.Start;
+import dev.understudy.service.consumers.GroupSettings;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -145,6 +151,60 @@ class DetoursTest {
       Follower follower = follow(rig, reader);
       replaceAllNodes(rig);
       assertFollowsAFailover(rig, reader, follower);
+    }
+  }
+
+  /** It is cut off together with a backup, and its calls get through by way of the manager. */
+  private static void cutOffWithABackup(HeapRig rig, Machine reader, Client client) {
+    int primary = rig.primary();
+    Machine near = rig.nodes.get(rig.membersOf(0).get(2));
+    rig.world.cut(List.of(reader, near), rig.nodes.stream().filter(node -> node != near).toList());
+    rig.run(10);
+    assertNull(rig.await(rig.send(client, null, "post", new Object[] {"ann"})));
+    rig.run(30);
+    assertEquals(primary, rig.primary());
+  }
+
+  @Test
+  void aWatcherGetsEventsWhereItsCallsGetThrough() {
+    try (HeapRig rig = new HeapRig(ROOM, ROOM)) {
+      Machine reader = rig.world.add("reader");
+      Client client = rig.connect(reader.start());
+      Follower follower = new Follower(client, "ann", Cursor.OLDEST);
+      assertNull(rig.call("post", "ann"));
+      rig.await(() -> follower.values.size() == 1);
+
+      cutOffWithABackup(rig, reader, client);
+
+      assertEquals(2, follower.values.size(), "events that arrived");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "no node relays for a consumer", with = "^events that arrived")
+  void soDoesAConsumer() {
+    try (HeapRig rig = new HeapRig(ROOM, ROOM)) {
+      Machine reader = rig.world.add("reader");
+      Client client = rig.connect(reader.start());
+      CompletableFuture<Object> isNew = new CompletableFuture<>();
+      client
+          .groups()
+          .admin
+          .create(
+              TestConsumer.GROUP,
+              GroupSettings.DEFAULTS,
+              Start.OLDEST,
+              isNew::complete,
+              isNew::complete);
+      assertEquals(true, rig.await(isNew));
+      TestConsumer consumer = new TestConsumer(client, Kind.HANDLER, ROOM.description());
+      assertNull(rig.call("post", "ann"));
+      rig.await(() -> consumer.got.size() == 1);
+      rig.run(2);
+
+      cutOffWithABackup(rig, reader, client);
+
+      assertEquals(2, consumer.got.size(), "events that arrived");
     }
   }
 }

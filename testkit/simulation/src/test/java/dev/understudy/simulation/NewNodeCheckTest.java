@@ -8,6 +8,7 @@ import dev.understudy.api.Key;
 import dev.understudy.api.KeyState;
 import dev.understudy.api.Read;
 import dev.understudy.api.Write;
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.node.session.StartCheck;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.NamedService;
@@ -108,6 +109,31 @@ class NewNodeCheckTest {
       Object answer = rig.call("sum", "ann");
 
       assertTrue(answer.toString().contains("lose stored values"), answer.toString());
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a node checks a jar once, and reads check nothing",
+      with = "^it read 100 ")
+  void norFromAStateThatReachesItAfterItsCheck() {
+    try (HeapRig rig = withALargeSum(HeapRig.onAllDisks(SOUND))) {
+      assertEquals(50L, rig.call("add", "ann", -450));
+      replace(rig, 0, Capping.class);
+      rig.await(() -> rig.isReady(0));
+      rig.run(2);
+      rig.nodes.get(0).kill();
+      assertEquals(500L, rig.call("add", "ann", 450));
+      rig.start(0, new NamedService(Services.bind(Capping.class), 2));
+      rig.run(4);
+      rig.awaitWhole();
+      rig.nodes.get(1).kill();
+      rig.nodes.get(2).kill();
+
+      String answer = rig.call("sum", "ann").toString();
+
+      assertTrue(
+          answer.equals("500") || answer.contains("lose stored values"), "it read " + answer);
     }
   }
 }

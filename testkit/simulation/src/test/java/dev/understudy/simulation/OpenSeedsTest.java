@@ -29,6 +29,12 @@ class OpenSeedsTest {
   }
 
   @Test
+  @ExpectedToFail(value = "the checker counts it as taking part", with = "a build that is too old")
+  void aPausedNodeThatWasRemovedFailsNoUpgrade() {
+    assertNeverShows("a build that is too old", 155_708_828_168L, 2);
+  }
+
+  @Test
   void copiesLeaveTheLogsOfNearlyFullNodesRoom() {
     // Few timings show it, so the search goes on until one does.
     assertNeverShows("P4", 10_600_011_292L, 100);

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.client.ClientSettings;
 import dev.understudy.emulator.Machine;
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.simulation.gateway.Conversation;
 import dev.understudy.simulation.gateway.EmulatedGateway;
@@ -65,6 +66,26 @@ class XreadTest {
     story.run(Duration.ofSeconds(10));
     String reply = reader.read().toString();
     assertTrue(reply.contains(expected), reply);
+  }
+
+  @Test
+  @ExpectedToFail(value = "`$` rests on a time, which errs by 3 s at most", with = "^it skipped")
+  void soItIsThoughTheyDipByOverThreeSeconds() {
+    Runnable mend =
+        story.world.cut(
+            Stream.concat(story.nodes().stream(), story.managers().stream()).toList(),
+            List.of(the.machine));
+    IntStream.range(0, 8).forEach(step -> stepAllClocks(-900));
+    reader.send("XREAD BLOCK 0 STREAMS alice $");
+    story.run(Duration.ofMillis(100));
+    story.client.append("in the dip");
+    IntStream.range(0, 8).forEach(step -> stepAllClocks(900));
+    mend.run();
+    story.run(Duration.ofSeconds(10));
+    story.client.append("later");
+    story.await(() -> reader.unreadReplies() > 0);
+    String reply = reader.read().toString();
+    assertTrue(reply.contains("in the dip") || !reply.contains("later"), "it skipped to " + reply);
   }
 
   private void stepAllClocks(long millis) {

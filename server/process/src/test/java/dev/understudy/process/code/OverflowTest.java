@@ -3,6 +3,7 @@ package dev.understudy.process.code;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.CallMessage.Status;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,19 +32,28 @@ public class OverflowTest {
         @Read int survive(@Key String key);
         @Read int total(@Key String key);
         @Read int linger(@Key String key);
+        @Read int totalInMap(@Key String key);
+        @Read int moveInLib(@Key String key);
+        @Read int totalInLib(@Key String key);
       }
       class Stored implements Counts {
         static final int[] COUNTS = {1000, 0};
         static final Lock LOCK = new ReentrantLock();
+        static final java.util.Map<String, Integer> MAP = new java.util.concurrent.ConcurrentHashMap<>();
         Stored(Store store) {}
         static int walk() { return 1 + walk(); }
         static void change() { COUNTS[0]--; walk(); COUNTS[1]++; }
         static synchronized void inMethod() { change(); }
         static void inBlock() { synchronized (COUNTS) { change(); } }
         static void inLock() { LOCK.lock(); try { change(); } finally { LOCK.unlock(); } }
+        static void inMap() { MAP.compute("", (k, v) -> { change(); return 0; }); }
+        public int totalInMap(String key) { return MAP.compute("", (k, v) -> total(key)); }
+        public int moveInLib(String key) { %1$s.InLib.move(Stored::walk); return 0; }
+        public int totalInLib(String key) { return %1$s.InLib.COUNTS[0] + %1$s.InLib.COUNTS[1]; }
         public int move(String lock) {
           try {
-            if (lock.equals("method")) inMethod(); else if (lock.equals("block")) inBlock(); else inLock();
+            if (lock.equals("map")) inMap();
+            else if (lock.equals("method")) inMethod(); else if (lock.equals("block")) inBlock(); else inLock();
             return 0;
           } catch (StackOverflowError onItsWay) {
             %1$s.UNLOCKED.release();
@@ -82,6 +92,43 @@ public class OverflowTest {
       assertEquals(Status.OVERLOADED, meanwhile);
       assertTrue(moved.join().toString().contains("overflowed its stack"));
       assertEquals(1000, node.read(1, "total", ""));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "the JDK's code is not rewritten", with = "but was: <999>")
+  void norIfTheJdkHeldTheLock() throws IOException {
+    try (HostedCode node = host()) {
+      CompletableFuture<Object> moved = node.send(0, "move", "map");
+      UNLOCKED.acquireUninterruptibly();
+      Object meanwhile = node.read(1, "totalInMap", "");
+      MAY_END.release();
+
+      assertTrue(moved.join().toString().contains("overflowed its stack"));
+      assertEquals(Status.OVERLOADED, meanwhile);
+    }
+  }
+
+  /** A node finds it beside its own classes, as it does those in {@code lib/}. */
+  public static final class InLib {
+    public static final int[] COUNTS = {1000, 0};
+
+    private InLib() {}
+
+    public static synchronized void move(Runnable midway) {
+      COUNTS[0]--;
+      midway.run();
+      COUNTS[1]++;
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "classes in lib/ are never loaded anew", with = "but was: <999>")
+  void norIfTheFieldsAreOfAClassInLib() throws IOException {
+    try (HostedCode node = host()) {
+      assertTrue(node.read(0, "moveInLib", "").toString().contains("overflowed its stack"));
+
+      assertEquals(1000, node.read(1, "totalInLib", ""));
     }
   }
 

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.CallMessage.Status;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -244,5 +245,17 @@ public class StoppedCallTest {
     HostedCode third = host(className, NO_LIMIT);
     assertSays(REFUSED, third.read(0, "fill", "k", "stack"));
     assertEquals(1, third.read(0, "meet", "k", "once"));
+  }
+
+  @Test
+  @ExpectedToFail(value = "a stop repeats every initialiser", with = "initialiser of Once threw")
+  void oneStoppedCallEndsNoNode() throws IOException {
+    HostedCode node = host("Stored", NO_LIMIT);
+    assertEquals(1, node.read(0, "meet", "k", "once"));
+    assertSays("overflowed", node.read(0, "fill", "k", "stack"));
+
+    node.read(0, "meet", "k", "once");
+
+    assertNull(node.service.reloads().reasonToExit());
   }
 }

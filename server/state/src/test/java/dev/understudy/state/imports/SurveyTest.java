@@ -3,6 +3,7 @@ package dev.understudy.state.imports;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.state.machine.NoteImports.Note;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -138,6 +139,25 @@ class SurveyTest {
     for (List<String> copy : copies) {
       assertThrows(IllegalArgumentException.class, () -> run(copy, false, 0));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only some lines of a large file are noted",
+      with = "^lines that ran twice")
+  void norDoesAShortPieceFromItsMiddle() {
+    int lines = 20 * Fingerprints.MOST + 7;
+    List<String> file = IntStream.range(0, lines).mapToObj(at -> "" + at).toList();
+    assertEquals(lines, run(file, false, lines).size());
+    List<String> repeated = new ArrayList<>();
+    for (int from = 1000; from < 1009; from += 3) {
+      try {
+        repeated.addAll(run(file.subList(from, from + 3), false, 3));
+      } catch (IllegalArgumentException refused) {
+        // That is as good as running nothing.
+      }
+    }
+    assertEquals(List.of(), repeated, "lines that ran twice");
   }
 
   @Test
