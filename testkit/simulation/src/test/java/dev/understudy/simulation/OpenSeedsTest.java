@@ -35,6 +35,13 @@ class OpenSeedsTest {
   }
 
   @Test
+  @ExpectedToFail(value = "not traced: the links lose a tenth", with = "slow hardware")
+  void lostDisksBesideLossyLinksCostUnder15Seconds() {
+    // Nine timings of ten show it.
+    assertNeverShows("P4", 155_708_827_023L, 5);
+  }
+
+  @Test
   void copiesLeaveTheLogsOfNearlyFullNodesRoom() {
     // Few timings show it, so the search goes on until one does.
     assertNeverShows("P4", 10_600_011_292L, 100);

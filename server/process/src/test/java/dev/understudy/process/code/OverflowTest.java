@@ -49,7 +49,7 @@ public class OverflowTest {
         static void inMap() { MAP.compute("", (k, v) -> { change(); return 0; }); }
         public int totalInMap(String key) { return MAP.compute("", (k, v) -> total(key)); }
         public int moveInLib(String key) { %1$s.InLib.move(Stored::walk); return 0; }
-        public int totalInLib(String key) { return %1$s.InLib.COUNTS[0] + %1$s.InLib.COUNTS[1]; }
+        public int totalInLib(String key) { return %1$s.InLib.total(); }
         public int move(String lock) {
           try {
             if (lock.equals("map")) inMap();
@@ -111,9 +111,13 @@ public class OverflowTest {
 
   /** A node finds it beside its own classes, as it does those in {@code lib/}. */
   public static final class InLib {
-    public static final int[] COUNTS = {1000, 0};
+    private static final int[] COUNTS = {1000, 0};
 
     private InLib() {}
+
+    public static synchronized int total() {
+      return COUNTS[0] + COUNTS[1];
+    }
 
     public static synchronized void move(Runnable midway) {
       COUNTS[0]--;
