@@ -854,3 +854,55 @@ Judged by reading the differences since e98604f06, by one that wrote none of the
 | `OverloadDraw` with 20 users | **Restored** on three nodes. **Still looser** on four or five, which may make 40 changes where release 0.6 allowed none. Of 221 such runs 3 moved, each to a node with room. |
 | `SaturationTest`'s two machines | **Still looser.** They may hand primaries over, which is now by design. They must also keep every member, and the slow node may gain no primary. |
 | The roll's gathering may leave 12 partitions alone | **Still looser.** |
+
+## The fixes of release 0.7's bugs
+
+Each change was read by a model that did not write it. None of the old tests was run against the new code for this.
+
+### Looser
+
+| Change | Verdict |
+|---|---|
+| `ErasedForGood` excuses a write after a step back of 1 s or more, for good, if a fresh write could have its date. It used to excuse all while the erasure lay over 10 s ahead | **Looser there, and it hides an open bug,** which `ErasureTest.noWriteFromBeforeBringsItBackAfterAStepBack` shows. Elsewhere it is stricter: it bars dates up to 1 s after the erasure, and those too late to be fresh after any step. |
+| The history check accepts a write that an erasure has dropped | **Looser, and right** in the emulator, where that key must have been erased. A real load accepts it at any key, so it would miss a false drop. |
+| A message to a new method may wait while an upgrade has not ended | **Looser, and right.** No node may run it yet. Those behind it from the same sender are not judged either. |
+| A real load calls an answer at a fixed key undecided, where it said "not linearizable" | **Looser in its words only.** The run still fails. |
+| `MessageLedger` counts a put-off message as done if an entry that changes a fence deletes its row | **Looser, and right,** as D1 releases it from M1. It does not check that the fence is that key's. |
+| `replay` takes a fence's logged verdict, and compares no fences | **It sees less,** and has no test for that. |
+| `ErasureTest` and `ErasingOperator` wait 2 s after an erasure | **Kinder,** as the command now is. Other tests aim at those 2 s. |
+| `leads/table-that-outlasts-one-call-is-never-finished` also passes if each call is told that its work is lost, and where the table belongs | **Looser.** Release 0.6 finished that table, and this one never does. A call beyond `call_time` is owed only a clear error. The control still demands the answer. |
+| `KeptMissTest.aStaticCacheForgetsItToo` loses its mark, and runs with a stand-in for the reloading of classes | **It proves less alone:** that the node asks for one reload and repeats the call. `StoppedCallTest.aKeptMissCostsTheClassesOnce` and the script have the real loader, so together they are as strict. |
+| The audit with streams, and half of the explored seeds, no longer leave backups out | **It sees less of a mode that is now off.** CI's audit had failed on the loss that this mode allows, which stays a marked test. The stories and saved scenarios say `leave_out = true`, and run as before. |
+
+### A new rule, held as strictly
+
+| Change | Verdict |
+|---|---|
+| `FailedReadsTest` demanded that a node exits when reads keep failing | It must now run on. That nothing is cut, and that all 200 entries are there after a restart, is still demanded. |
+| `GoingAloneTest.readsDoNotCountTowardsTheWaitOfAWrite` and `TimersTest.aTimerWaitsLikeAWrite…` | The old wait is demanded at level 2, where a write would rest on one disk. With log keepers they demand a keeper. The timer's story shows that none comes early. The other first looks 7.5 s after its write, so it does not show that reads bring none. |
+| `WriteOrderTest` expects `ERR` behind a write that got `ERR` | It still demands `EARLY` on another connection, and that neither write has run. |
+| Two tests of `FailedCommandTest` went with the matching of an error's text | Their successor demands that even the first pipeline survives. |
+| `SeveralServicesTest` expects one more `erased` entry | That is the new marker. It has more assertions. |
+| `SurveyTest` expects one copy to run nothing, where it was refused | As strict on what is written. A file that shares a line must now be refused. |
+| `StoppedCallTest` expects the new hint after a stop for time | Only such a stop gives it. Its demands on the table are the same. |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| `sim` excuses an application's failed check only for work that a fault holds up, and no harmed disk explains a failed upgrade | **Stricter.** The second has no test. A lasting fault on a member still excuses a missing message, timer or event. |
+| `ErasureTest.noWriteFromBeforeBringsItBackOnAnyPrimary` | **Restored** to the disk store, with the late write after a restart of all nodes. |
+| `HarmfulCallTest`'s two tests of static caches | **Restored.** |
+| `upgrades/kept-miss-stops-a-partition` | **Stricter.** No read may fail. |
+| The audit's `old_damage` stops the managers only with `leave_out` | **Stricter.** |
+| `history/held-write-brings-an-erased-key-back` sends its erasures at once | **As strict.** In a row they would outlast the held writes, and it would pass for that reason. It fails without the fix. |
+| `BulkLoadTest` fills its batch with entries of 256 KiB, not 1 MiB | **As strict:** the same bytes and bound. A new test allows entries of 1 MB less heap than before. |
+| `SpaceTest`, `RegroupingTest`, `BadSectorTest`, `StandInsInTurnTest`, `CheckServiceTest`, `LossyLoadTest` and the model's searches | **As strict or stricter.** They have more cases, or moved helpers. |
+| Three `upgrades/` scripts and three tests name fields in `@Migrates` | **As strict.** |
+| `replace_manager` overrides the new refusal to remove a keeper | **The same** fault as before. No seed draws the refusal. |
+| `NativeLibrariesTest` has a plain file for its unusable directory | **As strict.** An absent one is now made. |
+| `TokenImport` starts again if a killed command's note lands late | **As strict.** |
+| Six planted bugs are anchored anew | **The same** bugs, by reading. |
+| `ObjectStore`, the scripts' rigs, and calls of changed signatures | **The same.** |
+
+`checks/bugs/open` lost seven scripts for one commit, though none was fixed. They are back.
