@@ -864,8 +864,8 @@ Each change was read by a model that did not write it. None of the old tests was
 | Change | Verdict |
 |---|---|
 | `ErasedForGood` excuses a write after a step back of 1 s or more, for good, if a fresh write could have its date. It used to excuse all while the erasure lay over 10 s ahead | **Looser there, and it hides an open bug,** which `ErasureTest.noWriteFromBeforeBringsItBackAfterAStepBack` shows. Elsewhere it is stricter: it bars dates up to 1 s after the erasure, and those too late to be fresh after any step. |
-| The history check accepts a write that an erasure has dropped | **Looser, and right** in the emulator, where that key must have been erased. A real load accepts it at any key, so it would miss a false drop. |
-| A message to a new method may wait while an upgrade has not ended | **Looser, and right.** No node may run it yet. Those behind it from the same sender are not judged either. |
+| The history check accepts a write that an erasure has dropped | **Looser, and right** in the emulator, where that key must have been erased, though at any time. A real load accepts it at any key. So it would miss a fence that never lifts, or that bars another key. |
+| A message to a new method may wait while an upgrade has not ended | **Looser, and right.** No node may run it yet. Those behind it from the same sender are not judged either. Each such seed prints its excuse, but an exploration passes even if no seed ends its upgrade. |
 | A real load calls an answer at a fixed key undecided, where it said "not linearizable" | **Looser in its words only.** The run still fails. |
 | `MessageLedger` counts a put-off message as done if an entry that changes a fence deletes its row | **Looser, and right,** as D1 releases it from M1. It does not check that the fence is that key's. |
 | `replay` takes a fence's logged verdict, and compares no fences | **It sees less,** and has no test for that. |
