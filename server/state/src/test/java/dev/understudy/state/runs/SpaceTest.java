@@ -172,6 +172,30 @@ class SpaceTest implements Host.Events {
   }
 
   @ParameterizedTest
+  @CsvSource({"false, 400", "true, 400", "true, 900"})
+  void soDoesThatOfRowsAsShortAsTheirDeletions(boolean isOneAway, int deletedPerMille) {
+    int rows = 20_000;
+    change(
+        0,
+        changes ->
+            IntStream.range(0, rows).forEach(row -> changes.put(GROUP, Rows.key(row), noise(1))));
+    world.runFor(ofSeconds(200));
+    long full = storedBytes();
+    if (isOneAway) {
+      engine.shards().forEach(Shard::addFloor);
+    }
+
+    change(
+        0,
+        changes ->
+            IntStream.range(0, rows * deletedPerMille / 1000)
+                .forEach(row -> changes.delete(GROUP, Rows.key(row))));
+    world.runFor(ofMinutes(2));
+
+    assertTrue(storedBytes() < full * 3 / 4, storedBytes() + " of " + full);
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void soDoesThatOfAFewLargeRowsAmongManySmallOnes(boolean byEmptying) {
     for (int user = 0; user < 80; user++) {

@@ -33,6 +33,9 @@ public final class MergeRule {
   /** The lowest is also rewritten if that shrinks the shard by this share of it. */
   private static final double SHRINKING_SHARE = 0.25;
 
+  /** Where a tier's items are longer than this on average, that is taken to come of its rows. */
+  private static final int MOST_DELETION_BYTES = 64;
+
   /** An {@link GarbageEstimate} may be off by this share of a shard, as a divisor. */
   private static final int APPRAISAL_ERROR = 16;
 
@@ -165,7 +168,7 @@ public final class MergeRule {
         || lower.isEmpty()
         || upper.stream().anyMatch(tier -> tier.hasAny(now::isStale))
         // Only samples count. A busy queue has many deletions, but of rows that never lay lower.
-        || shrinks(tiers, appraisedAsDead(tiers))) {
+        || shrinksBySamples(tiers)) {
       return tiers.subList(0, dueBelow(limitBytes, partition, tiers, now));
     }
     // The older tiers give their room back first, since that may be enough.
@@ -250,13 +253,25 @@ public final class MergeRule {
     long lowestBytes = lowest.treeBytes();
     double place = ((partition * 0x9E3779B9) >>> 16) / 65_536.0;
     return above >= (LEAST_LOWEST_FACTOR + LOWEST_FACTOR_SPREAD * place) * lowestBytes
-        || shrinks(tiers, deadBytes(tiers))
+        || deadBytes(tiers) - above >= SHRINKING_SHARE * lowestBytes
+        || shrinksBySamples(tiers)
         || wastesRoom(tiers, now);
   }
 
-  private static boolean shrinks(List<Tier> tiers, long deadBytes) {
-    return deadBytes - bytesOnLast(tiers)
+  /** Only rows are added to the lowest. Deletions go too, and may be as large as what they hide. */
+  private static boolean shrinksBySamples(List<Tier> tiers) {
+    long addedBytes = 0;
+    for (Tier tier : tiers.subList(0, tiers.size() - 1)) {
+      addedBytes += tier.treeBytes() - deletionBytes(tier);
+    }
+    return appraisedAsDead(tiers) - addedBytes
         >= SHRINKING_SHARE * tiers.get(tiers.size() - 1).treeBytes();
+  }
+
+  private static long deletionBytes(Tier tier) {
+    Run.Tally tally = tier.tally();
+    long itemBytes = tier.treeBytes() / Math.max(1, tally.rows() + tally.deletions());
+    return tally.deletions() * Math.min(itemBytes, MOST_DELETION_BYTES);
   }
 
   private static boolean wastesRoom(List<Tier> tiers, Conditions now) {
