@@ -9,11 +9,13 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -52,6 +54,9 @@ public final class GroupConsumer implements AutoCloseable {
   // The rest belongs to the client's loop.
   /** A key has a second run only if a failover has given its events again. */
   private final Map<String, ArrayDeque<Runnable>> runsByKey = new HashMap<>();
+
+  /** The keys whose handlers have outlasted a lone run's patience. No later one waits for them. */
+  private final Set<String> blockedKeys = new HashSet<>(0);
 
   private @Nullable LoneRun loneRun;
   private int heldEvents;
@@ -119,7 +124,7 @@ public final class GroupConsumer implements AutoCloseable {
 
   private void goOn() {
     if (loneRun != null && !isStopping) {
-      loneRun.onRunning(runsByKey.size());
+      loneRun.onRunning(runsByKey.size() - blockedKeys.size());
       return;
     }
     int window = heldBytes < ENOUGH_HELD_BYTES ? Math.max(lastHandled, handled) : 0;
@@ -181,6 +186,7 @@ public final class GroupConsumer implements AutoCloseable {
     Runnable next = Objects.requireNonNull(runsByKey.get(key)).poll();
     if (next == null || isStopping) {
       runsByKey.remove(key);
+      blockedKeys.remove(key);
     } else {
       pool.execute(next);
     }
@@ -219,6 +225,7 @@ public final class GroupConsumer implements AutoCloseable {
                 cluster.environment(),
                 reader,
                 () -> start(events),
+                () -> blockedKeys.addAll(runsByKey.keySet()),
                 GroupConsumer.this::onLoneRunEnded);
         goOn();
       } else {

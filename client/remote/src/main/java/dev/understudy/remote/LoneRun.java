@@ -15,6 +15,7 @@ final class LoneRun {
   private final Environment env;
   private final GroupReader reader;
   private final Runnable start;
+  private final Runnable whenImpatient;
   private final Runnable whenEnded;
   private Stage stage = Stage.AWAITING_OTHERS;
   private Timer timer;
@@ -26,19 +27,30 @@ final class LoneRun {
     ENDED
   }
 
-  LoneRun(Environment env, GroupReader reader, Runnable start, Runnable whenEnded) {
+  LoneRun(
+      Environment env,
+      GroupReader reader,
+      Runnable start,
+      Runnable whenImpatient,
+      Runnable whenEnded) {
     this.env = env;
     this.reader = reader;
     this.start = start;
+    this.whenImpatient = whenImpatient;
     this.whenEnded = whenEnded;
-    timer = env.schedule(PATIENCE_NANOS, this::advance);
+    timer = env.schedule(PATIENCE_NANOS, this::losePatience);
   }
 
-  /** So many keys have a handler now. */
+  /** So many keys have a handler now that is worth waiting for. */
   void onRunning(int keys) {
     if (keys == 0) {
       advance();
     }
+  }
+
+  private void losePatience() {
+    whenImpatient.run();
+    advance();
   }
 
   private void advance() {
@@ -55,7 +67,7 @@ final class LoneRun {
 
   private void run() {
     stage = Stage.RUNNING;
-    timer = env.schedule(PATIENCE_NANOS, this::advance);
+    timer = env.schedule(PATIENCE_NANOS, this::losePatience);
     start.run();
   }
 }
