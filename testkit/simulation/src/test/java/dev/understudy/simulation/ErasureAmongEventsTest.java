@@ -9,15 +9,23 @@ import dev.understudy.api.Key;
 import dev.understudy.api.Outbox;
 import dev.understudy.api.Store;
 import dev.understudy.api.Write;
+import dev.understudy.client.Chain;
+import dev.understudy.client.Client;
+import dev.understudy.client.RequestId;
+import dev.understudy.env.Environment;
+import dev.understudy.protocol.Condition;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
+import dev.understudy.service.call.TypedMethod;
 import dev.understudy.state.calls.CallLimits;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A service erases a key that has more bytes of events than a call may read. */
+/** A service erases a key in which other services have events too. */
 class ErasureAmongEventsTest {
   private static final String LARGE = "x".repeat(100_000);
 
@@ -59,6 +67,19 @@ class ErasureAmongEventsTest {
     }
   }
 
+  interface Door {
+    @Write
+    String knock(@Key String user);
+  }
+
+  @GroupsAreKeys
+  record Doors(Store store, Events<String> events) implements Door {
+    @Override
+    public String knock(String user) {
+      return "open";
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void theirSizeDoesNotBarIt(boolean areAnothers) {
@@ -72,6 +93,34 @@ class ErasureAmongEventsTest {
       rig.run(2);
 
       assertEquals("gone", rig.call("leave", "ann"));
+    }
+  }
+
+  @Test
+  void anotherServicesWriteCanStandBetweenAnErasureAndItsFollower() {
+    BoundService both = Services.bind(List.of(Walls.class, Bells.class, Doors.class), Map.of());
+    try (HeapRig rig = HeapRig.onDisks(both, 1)) {
+      Environment env = rig.world.add("gateway").start();
+      Client client = rig.connect(env);
+      List<TypedMethod> methods =
+          List.of(
+              both.contracts().get(0).method("leave"),
+              both.contracts().get(2).method("Door.knock"),
+              both.contracts().get(0).method("leave"));
+      long madeMillis = client.clusterMillis();
+      for (int at = 0; at < methods.size(); at++) {
+        CompletableFuture<byte[]> answer = new CompletableFuture<>();
+        client.startIn(
+            Chain.ofOne(),
+            Condition.behind(at == 0 ? null : new Condition.Predecessor(at, 1, madeMillis)),
+            true,
+            new RequestId(at + 1, 1, madeMillis),
+            "ann",
+            methods.get(at).encode(new Object[] {"ann"}),
+            (outcome, body) -> answer.complete(body),
+            env.nanos());
+        assertEquals(at == 1 ? "open" : "gone", methods.get(at).decode(rig.await(answer)));
+      }
     }
   }
 }

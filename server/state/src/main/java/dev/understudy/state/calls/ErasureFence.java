@@ -11,6 +11,7 @@ import dev.understudy.service.rows.SystemRows;
 import dev.understudy.service.schema.Schema;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The {@link Fences} that one call meets: its key's in all services, and in its own. */
 final class ErasureFence {
@@ -20,6 +21,8 @@ final class ErasureFence {
   private final Fences fences;
   private final Request request;
   private final long wallMillis;
+  private final Schema schema;
+  private final byte[] key;
   private final List<byte[]> names;
 
   ErasureFence(SystemRows store, Fences fences, Service service, Schema schema, Request request) {
@@ -27,7 +30,8 @@ final class ErasureFence {
     this.fences = fences;
     this.request = request;
     wallMillis = request.entry().wallMillis();
-    byte[] key = service.keyOf(request.bytes(), request.offset(), request.length());
+    this.schema = schema;
+    key = service.keyOf(request.bytes(), request.offset(), request.length());
     String method = service.methodOf(request.bytes(), request.offset(), request.length());
     names =
         service.isSeveral()
@@ -59,15 +63,24 @@ final class ErasureFence {
       // It is replayed, and the log has neither when it was first made nor what it had to follow.
       return !Arrays.equals(logged.result(), DROPPED);
     }
-    List<byte[]> barring = namesThatBar(write.madeMillis());
-    if (!barring.stream().allMatch(name -> Erasure.of(store, name).isFollowedBy(write))) {
+    if (!namesThatBar(write.madeMillis()).stream()
+        .allMatch(name -> Erasure.of(store, name).isFollowedBy(write))) {
       return false;
     }
-    barring.forEach(name -> Erasure.of(store, name).followedBy(write).saveIn(store, name));
+    noteAsFollower(write);
     if (fences.areAheadOf(wallMillis)) {
       fences.at(wallMillis).saveIn(store);
     }
     return true;
+  }
+
+  /** Also at the other services' fences, since the key's next write may be one of theirs. */
+  private void noteAsFollower(Write write) {
+    Stream.concat(Stream.of(key), schema.services().stream().map(each -> nameOf(each, key)))
+        .filter(name -> fences.bars(store, name, write.madeMillis(), wallMillis))
+        .filter(name -> Erasure.of(store, name).isFollowedBy(write))
+        .toList()
+        .forEach(name -> Erasure.of(store, name).followedBy(write).saveIn(store, name));
   }
 
   /** See {@link Fences#settledMillis}. */
