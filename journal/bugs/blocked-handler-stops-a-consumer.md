@@ -1,6 +1,6 @@
 # One blocked handler stopped a consumer for minutes
 
-**Found by** a tester of the lone run, before its release. A consumer was killed twice while it held 20 events. In its third life another key's handler blocked, and it handled one event in 30 s (`flows/blocked-handler-stops-a-consumer-after-two-crashes`).
+**Found by** a tester of the lone run, before its release. Two consumers were killed in turn while they held 20 events. In a third, another key's handler blocked, and it handled one event in 30 s (`flows/blocked-handler-stops-a-consumer-after-two-crashes`).
 
 **Cause.** Each lone run waited 15 s for that handler before it began, and 15 s more before it ended.
 
