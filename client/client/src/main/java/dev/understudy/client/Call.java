@@ -52,6 +52,9 @@ final class Call {
 
   int reissues;
 
+  /** For how long its result must be kept from its caller. */
+  int holdMillis;
+
   /** Whether its id has a later date than it first had. */
   boolean isRedated;
 

@@ -53,6 +53,7 @@ final class Dispatcher implements NodeConnection.Listener {
   private final OverdueLanes sweeper;
   private final OpenCalls calls = new OpenCalls();
   private final Int2ObjectHashMap<Lane> lanes = new Int2ObjectHashMap<>();
+  private HeldResults heldResults;
   private long openBytes;
   private boolean ticking;
   private boolean closed;
@@ -71,6 +72,7 @@ final class Dispatcher implements NodeConnection.Listener {
     this.directory = directory;
     this.clock = clock;
     deferredOutcomes = new DeferredOutcomes(env);
+    heldResults = new HeldResults(env);
     links = new NodeConnections(env, switchboard, routes, clock, settings.maxConnections(), this);
     shedder = new Shedder(settings, routes, links, lanes::get, call -> drop(call, Shedder.REASON));
     laneRouter = new LaneRouter(routes, links, directory);
@@ -88,7 +90,8 @@ final class Dispatcher implements NodeConnection.Listener {
       return "the call is longer than " + Write.MAX_COMMAND_BYTES + " bytes";
     } else if (chained != null && chained.isBehindFailure()) {
       return BEHIND_FAILURE;
-    } else if (calls.size() >= settings.maxOpenCalls() || openBytes >= settings.maxOpenBytes()) {
+    } else if (calls.size() + heldResults.size() >= settings.maxOpenCalls()
+        || openBytes >= settings.maxOpenBytes()) {
       return "the client has too many open calls";
     } else if (now > shedder.deadlineOf(madeNanos)) {
       return "timed out in the client, which is overloaded";
@@ -228,6 +231,8 @@ final class Dispatcher implements NodeConnection.Listener {
   public void onMessage(NodeConnection link, CallMessage message) {
     if (message instanceof CallMessage.Response response) {
       onResponse(link, response);
+    } else if (message instanceof CallMessage.Hold hold) {
+      onHold(hold);
     } else if (message instanceof CallMessage.Located answer) {
       onLocated(answer, false);
     } else if (message instanceof CallMessage.StreamLocated answer) {
@@ -243,6 +248,13 @@ final class Dispatcher implements NodeConnection.Listener {
     } else if (message instanceof CallMessage.Bearings bearings) {
       switchboard.onHeardLevel(bearings.level());
       directory.learnManagers(bearings.managers());
+    }
+  }
+
+  private void onHold(CallMessage.Hold hold) {
+    Call call = calls.get(Call.serialOf(hold.tag()));
+    if (call != null) {
+      call.holdMillis = Math.max(call.holdMillis, hold.millis());
     }
   }
 
@@ -263,7 +275,12 @@ final class Dispatcher implements NodeConnection.Listener {
       link.outbox.onAnswered(
           tookNanos, call.id != null, shedder.patienceNanos(links.recentNanos), links.recentNanos);
       call.keepResultIfWanted(response.body().length);
-      finish(call, Outcome.OK, response.body());
+      if (call.holdMillis > 0) {
+        forget(call, Outcome.OK);
+        heldResults.add(call, response.body());
+      } else {
+        finish(call, Outcome.OK, response.body());
+      }
       if (lane.hasUnsent() && lane.turn == null) {
         advance(lane, env.nanos());
       }
@@ -553,6 +570,8 @@ final class Dispatcher implements NodeConnection.Listener {
       }
     }
     lanes.clear();
+    next.heldResults = heldResults;
+    heldResults = new HeldResults(env);
     close();
     next.overloadListener = overloadListener;
     next.shedder.takeRulesOf(shedder);
@@ -577,5 +596,6 @@ final class Dispatcher implements NodeConnection.Listener {
         giveUp(lane.oldest(), "the client was closed");
       }
     }
+    heldResults.giveUp("the client was closed");
   }
 }

@@ -187,6 +187,12 @@ public sealed interface CallMessage {
     public static final int MOST_CALLS = 16_384;
   }
 
+  /**
+   * Comes just before the answer to an erasure, which the client must keep from its caller for so
+   * long. It is only for one that asks for news, and has a build of the fourth feature level.
+   */
+  record Hold(long tag, int millis) implements CallMessage {}
+
   /** Comes just before a sampled request, and only to a build of the third feature level. */
   record Traced(TraceContext context) implements CallMessage {}
 
@@ -216,6 +222,7 @@ public sealed interface CallMessage {
           .with(7, Age.class)
           .with(40, Share.class)
           .with(41, Traced.class)
+          .with(42, Hold.class)
           .with(60, Through.class)
           .with(80, Suspected.class)
           .with(81, AskForSuspects.class)

@@ -503,6 +503,34 @@ class ErasureTest {
   }
 
   @Test
+  void theirWaitIsNotTakenForAnOverload() {
+    begin(InTables.class, false);
+    Client client = newClient();
+    client.setTimeoutNanos(Duration.ofSeconds(5).toNanos());
+    List<CompletableFuture<Object>> notes = new ArrayList<>();
+    for (int i = 0; i < 1000; i++) {
+      var unused = rig.send(client, null, "forget", new Object[] {"gone" + i, "last words", ""});
+      notes.add(rig.send(client, null, "note", new Object[] {"user" + i, "fresh", 1}));
+      rig.world.runFor(Duration.ofMillis(10));
+    }
+
+    notes.forEach(note -> assertEquals(1, rig.await(note)));
+  }
+
+  @Test
+  void aClientThatClosesDuringTheWaitReportsNoSuccess() {
+    begin(InTables.class, false);
+    Client client = newClient();
+    CompletableFuture<Object> erasure =
+        rig.send(client, null, "forget", new Object[] {"ann", "last words", ""});
+    rig.world.runFor(Duration.ofMillis(500));
+
+    client.close();
+
+    assertEquals("the client was closed", erasure.getNow("open"));
+  }
+
+  @Test
   void whatIsOrderedBehindTheErasurePassesWhateverItsDate() {
     begin(InTables.class, false);
     Environment gateway = rig.world.add("gateway").start();

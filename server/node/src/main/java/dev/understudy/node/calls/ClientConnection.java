@@ -47,6 +47,7 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
   private int openCalls;
   private boolean isMuted;
   private boolean takesNews;
+  private boolean knowsHolds;
   private @Nullable TraceContext nextTrace;
   private int toldShare = CallMessage.Share.MOST_CALLS;
 
@@ -63,6 +64,7 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
   public void onOpen(Channel<CallMessage> opened, Hello hello) {
     channel = opened;
     asker.knowsStreams = hello.levels().built() >= Levels.THIRD;
+    knowsHolds = hello.levels().built() >= Levels.FOURTH;
     toldAgeNanos = parts.clock().turnNanos();
     clock.set(0, toldAgeNanos);
     opened.onOverdue(millis -> calls.shares.onSocketWait(millis * 1_000_000L));
@@ -338,6 +340,16 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
       if (keptBytes > 0) {
         largeReads.onEnded(request.partition(), keptBytes);
       }
+    }
+
+    /** A relay takes no news, and would pass on only the answer. */
+    @Override
+    public boolean tryAskToHold(long tag, int millis) {
+      boolean holds = knowsHolds && takesNews;
+      if (holds) {
+        send(new CallMessage.Hold(tag, millis));
+      }
+      return holds;
     }
 
     private void tellShareIfNew() {

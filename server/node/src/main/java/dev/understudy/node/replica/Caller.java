@@ -54,6 +54,11 @@ public interface Caller {
   /** Comes just before the answer to a write whose entry has that index in the primary's log. */
   default void onCommitted(SyncTimes syncs, long index) {}
 
+  /** Returns whether its client will keep the coming answer back for so long. */
+  default boolean tryAskToHold(long tag, int millis) {
+    return false;
+  }
+
   default void refuseForNow(long tag) {
     answer(tag, CallMessage.Status.OVERLOADED, new byte[0]);
   }

@@ -140,11 +140,13 @@ final class TakenWrite extends RunningEntry implements PartitionState.Answer {
     led.node.counters.writesUnderThreeCopies += led.primary.memberCount < 3 ? 1 : 0;
     long waitMillis =
         heldUntilMillis == 0 ? 0 : heldUntilMillis - led.node.parts.clock().wallMillis();
-    if (waitMillis <= 0) {
+    // The time may have stepped back.
+    waitMillis = Math.min(waitMillis, Fences.ANSWER_MILLIS);
+    if (waitMillis <= 0 || caller.tryAskToHold(tag, (int) waitMillis)) {
       caller.answer(tag, outcome, body);
     } else {
-      // It is committed, so the answer holds whoever leads by then. The time may have stepped back.
-      long waitNanos = Math.min(waitMillis, Fences.ANSWER_MILLIS) * 1_000_000;
+      // It is committed, so the answer holds whoever leads by then.
+      long waitNanos = waitMillis * 1_000_000;
       led.node.parts.env().schedule(waitNanos, () -> caller.answer(tag, outcome, body));
     }
     if (retries != null) {
