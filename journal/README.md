@@ -12,6 +12,7 @@ One file for each design decision: the problem, the options tried with their num
 - [Trying to make the core smaller](a-smaller-core.md)
 - [Figures of earlier builds](earlier-figures.md)
 - [Rates of the builds before release 0.7](rates-before-0.7.md)
+- [What the fixes after release 0.7 cost](cost-of-the-fixes-after-0.7.md)
 
 ## Recovery
 

@@ -863,16 +863,18 @@ Each change was read by a model that did not write it. None of the old tests was
 
 | Change | Verdict |
 |---|---|
-| `ErasedForGood` excuses a write after a step back of 1 s or more, for good, if a fresh write could have its date. It used to excuse all while the erasure lay over 10 s ahead | **Looser there, and it hides an open bug,** which `ErasureTest.noWriteFromBeforeBringsItBackAfterAStepBack` shows. Elsewhere it is stricter: it bars dates up to 1 s after the erasure, and those too late to be fresh after any step. |
+| `ErasedForGood` excuses a write after a step back of 1 s or more, for good, if a fresh write could have its date. It used to excuse all while the erasure lay over 10 s ahead | **Looser there, and it hides an open bug,** which `ErasureTest.noWriteFromBeforeBringsItBackAfterAStepBack` shows. It lowers the fence at any entry, and the product only at a caller's write, so it excuses a little more than it must. Elsewhere it is stricter: it bars dates up to 1 s after the erasure, and those too late to be fresh after any step. |
 | The history check accepts a write that an erasure has dropped | **Looser, and right** in the emulator, where that key must have been erased, though at any time. A real load accepts it at any key. So it would miss a fence that never lifts, or that bars another key. |
 | A message to a new method may wait while an upgrade has not ended | **Looser, and right.** No node may run it yet. Those behind it from the same sender are not judged either. Each such seed prints its excuse, but an exploration passes even if no seed ends its upgrade. |
 | A real load calls an answer at a fixed key undecided, where it said "not linearizable" | **Looser in its words only.** The run still fails. |
-| `MessageLedger` counts a put-off message as done if an entry that changes a fence deletes its row | **Looser, and right,** as D1 releases it from M1. It does not check that the fence is that key's. |
+| `MessageLedger` counts a put-off message as done if an entry that changes a fence deletes its row | **Looser, and right,** as D1 releases it from M1. It matches neither key nor service, so it cannot see an erasure drop another service's messages. `ErasureTest` can. |
 | `replay` takes a fence's logged verdict, and compares no fences | **It sees less,** and has no test for that. |
 | `ErasureTest` and `ErasingOperator` wait 2 s after an erasure | **Kinder,** as the command now is. Other tests aim at those 2 s. |
 | `leads/table-that-outlasts-one-call-is-never-finished` also passes if each call is told that its work is lost, and where the table belongs | **Looser.** Release 0.6 finished that table, and this one never does. A call beyond `call_time` is owed only a clear error. The control still demands the answer. |
 | `KeptMissTest.aStaticCacheForgetsItToo` loses its mark, and runs with a stand-in for the reloading of classes | **It proves less alone:** that the node asks for one reload and repeats the call. `StoppedCallTest.aKeptMissCostsTheClassesOnce` and the script have the real loader, so together they are as strict. |
-| The audit with streams, and half of the explored seeds, no longer leave backups out | **It sees less of a mode that is now off.** CI's audit had failed on the loss that this mode allows, which stays a marked test. The stories and saved scenarios say `leave_out = true`, and run as before. |
+| The audit with streams, and half of the explored seeds, no longer leave backups out | **It sees less of a mode that is now off.** CI's audit had failed on the loss that this mode allows, which stays a marked test. The stories and saved scenarios say `leave_out = true`, and run as before. Two of `scenarios/scale` and two workloads of the fleet do not say it, and were not run again. |
+| `DamagedStreamsTest.idsThatEveryMember…`, a new test, then got 500,000 bytes of log for 300,000 | **Looser in bytes,** but its rows are three times as large. |
+| `RegroupingTest.aLeaderWithoutAMajorityEndsNoLog`, a new test, then paused the managers between regroupings | **Narrower.** It avoids a case that is open, and has a script. |
 
 ### A new rule, held as strictly
 
@@ -895,7 +897,8 @@ Each change was read by a model that did not write it. None of the old tests was
 | `HarmfulCallTest`'s two tests of static caches | **Restored.** |
 | `upgrades/kept-miss-stops-a-partition` | **Stricter.** No read may fail. |
 | The audit's `old_damage` stops the managers only with `leave_out` | **Stricter.** |
-| `history/held-write-brings-an-erased-key-back` sends its erasures at once | **As strict.** In a row they would outlast the held writes, and it would pass for that reason. It fails without the fix. |
+| `history/held-write-brings-an-erased-key-back` sends its erasures at once | **As strict.** In a row they would outlast the held writes, and it would pass for that reason. It fails without the fix, but would still pass if all ten timed out. |
+| `leads/xread-dollar-skips-events-when-clocks-dip` had an old rig's names, and was always inconclusive | **Mended.** It fails on release 0.7. Other scripts that were moved to the common rigs may be broken likewise. |
 | `BulkLoadTest` fills its batch with entries of 256 KiB, not 1 MiB | **As strict:** the same bytes and bound. A new test allows entries of 1 MB less heap than before. |
 | `SpaceTest`, `RegroupingTest`, `BadSectorTest`, `StandInsInTurnTest`, `CheckServiceTest`, `LossyLoadTest` and the model's searches | **As strict or stricter.** They have more cases, or moved helpers. |
 | Three `upgrades/` scripts and three tests name fields in `@Migrates` | **As strict.** |

@@ -3,6 +3,7 @@ package dev.understudy.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.emulator.Machine;
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.simulation.gateway.Conversation;
 import java.time.Duration;
@@ -34,6 +35,16 @@ class WriteOrderTest {
       // Only that connection knows of the error, so here the partition is asked.
       assertEquals("EARLY", the.ask(the.connect(), next));
       assertEquals("0 1", the.ask(sender, UNREAD, append(id)));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "only commands that parse are noted", with = "but was: <ERR EARLY>")
+  void aWriteBehindOneWithBadArgumentsIsNotToldToRepeatIt() {
+    try (GatewayStory the = new GatewayStory()) {
+      String id = the.newId();
+      String bad = "ID %s AFTER NONE INBOX.MARKREAD alice many".formatted(id);
+      assertEquals("ERR ERR", the.ask(the.connect(), bad, append(the.newId(), id)));
     }
   }
 
