@@ -49,9 +49,11 @@ class GoingAloneTest {
     }
   }
 
-  @Test
-  void aWriteThatFindsNoRoomCountsAsWaiting() {
-    try (Story story = new Story(1, "fleet.partitions", 60)) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriteThatFindsNoRoomCountsAsWaiting(boolean hasLogKeepers) {
+    Object[] shape = {"fleet.partitions", 60};
+    try (Story story = hasLogKeepers ? new Story(1, shape) : Story.withoutLogKeepers(1, shape)) {
       story.stop(1, Machine::kill);
       story.stop(2, Machine::kill);
       List<StoryClient.Pending> writes =
