@@ -2,9 +2,12 @@ package dev.understudy.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
 import dev.understudy.manager.serve.StatusView;
+import dev.understudy.node.link.PeerMessage.Align;
+import dev.understudy.node.link.PeerMessage.Alignment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,8 +111,7 @@ class StandInsInTurnTest {
       int former = story.backups().get(0);
       int standIn = haveAStandInLeave(story);
       writeUntilOneWaits(story);
-      story.start(standIn);
-      story.run(Duration.ofSeconds(5));
+      bringBack(story, standIn);
       assertAllSurviveThePrimary(story, former);
     }
   }
@@ -167,9 +169,17 @@ class StandInsInTurnTest {
       story.start(primary);
       story.run(Duration.ofSeconds(5));
     }
+    bringBack(story, standIn);
+    return former;
+  }
+
+  /** It would keep its log in any case, but can go on from it only if the primary has the rest. */
+  private static void bringBack(Story story, int standIn) {
+    Seen goesOn = Seen.sent(Align.class, align -> align.how() == Alignment.CONTINUE);
+    long before = story.count(goesOn);
     story.start(standIn);
     story.run(Duration.ofSeconds(5));
-    return former;
+    assertTrue(story.count(goesOn) > before, "the primary's log no longer connects");
   }
 
   @Test
