@@ -898,7 +898,8 @@ Each change was read by a model that did not write it. None of the old tests was
 | `upgrades/kept-miss-stops-a-partition` | **Stricter.** No read may fail. |
 | The audit's `old_damage` stops the managers only with `leave_out` | **Stricter.** |
 | `history/held-write-brings-an-erased-key-back` sends its erasures at once | **As strict.** In a row they would outlast the held writes, and it would pass for that reason. It fails without the fix, but would still pass if all ten timed out. |
-| `leads/xread-dollar-skips-events-when-clocks-dip` had an old rig's names, and was always inconclusive | **Mended.** It fails on release 0.7. Other scripts that were moved to the common rigs may be broken likewise. |
+| `leads/xread-dollar-skips-events-when-clocks-dip` had an old rig's names, and was always inconclusive | **Mended.** It fails on release 0.7. So was `flows/erased-event-is-still-retried`, since that rig gives a null array as empty bytes. |
+| `GoingAloneTest.aWriteThatFindsNoRoomCountsAsWaiting` also runs without log keepers | **Stricter.** With them its planted bug does no harm any more. |
 | `BulkLoadTest` fills its batch with entries of 256 KiB, not 1 MiB | **As strict:** the same bytes and bound. A new test allows entries of 1 MB less heap than before. |
 | `SpaceTest`, `RegroupingTest`, `BadSectorTest`, `StandInsInTurnTest`, `CheckServiceTest`, `LossyLoadTest` and the model's searches | **As strict or stricter.** They have more cases, or moved helpers. |
 | Three `upgrades/` scripts and three tests name fields in `@Migrates` | **As strict.** |

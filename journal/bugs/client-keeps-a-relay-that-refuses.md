@@ -11,3 +11,5 @@ Mending that left the script failing. A client also passes over a node of which 
 **Fix.** The choice moves on once for each pause, which already covers the calls that were sent together. A client that looks for a former pings those that it suspects.
 
 **Tests.** `ClientTest.theNextRelayIsTriedHoweverManyCallsOneRefusesAtOnce` and `aFormerMemberRelaysAlthoughThePrimaryOnceComplainedOfIt`.
+
+**Still open.** The script passed after the fix, but on a later build with busy cores it failed in three runs of four, with waits of 24.5 s or time-outs. So there is a third cause, which is not traced.
