@@ -906,7 +906,7 @@ Each change was read by a model that did not write it. None of the old tests was
 | `replace_manager` overrides the new refusal to remove a keeper | **The same** fault as before. No seed draws the refusal. |
 | `NativeLibrariesTest` has a plain file for its unusable directory | **As strict.** An absent one is now made. |
 | `TokenImport` starts again if a killed command's note lands late | **As strict.** |
-| Six planted bugs are anchored anew | **The same** bugs, by reading. |
+| Nine planted bugs are anchored anew | **The same** bugs, by reading. `stored-state-goes-unchecked` now also turns off the check of reads, so it is a little easier to catch. |
 | `ObjectStore`, the scripts' rigs, and calls of changed signatures | **The same.** |
 
 `checks/bugs/open` lost seven scripts for one commit, though none was fixed. They are back.
