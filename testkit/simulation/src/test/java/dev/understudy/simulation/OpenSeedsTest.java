@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.marks.ExpectedToFail;
@@ -138,6 +139,14 @@ class OpenSeedsTest {
   @Test
   void aCopyThatBreaksOffDoesNotTurnToTheMemberThatItReplaces() {
     assertHoldsWithOtherTimingsToo(9_700_001_043L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "after a recovery that lost writes, the checkers' list of entries has a gap",
+      with = "cannot follow")
+  void aReplicasRowsCanBeComparedAfterARecoveryBesideRegroupings() {
+    assertDoesNotThrow(() -> assertHold(202_801_100_559L));
   }
 
   private static void assertHold(long... seeds) {
