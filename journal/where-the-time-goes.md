@@ -310,3 +310,8 @@ This is the run with 300,000 partitions in 768 streams. It carried 1.22 million 
 6. **The loads were not the limit at the full rate,** where each of their loops ran for 43% of the time. In the flood six of them were, and five joined the next round 3 to 19 s late.
 
 In the round at half the rate, the managers had changed their leader just before, so that cut of release 0.7 missed it. Release 0.6 waited 7.2 s in its warm-up at half the rate, which the table leaves out, and release 0.7 1.3 s.
+
+## The slice after the fixes of 0.7
+
+The question: on separate machines, with 1,350 partitions and no streams, does 4ad75f803 wait longer than release 0.6 around a rack's and a zone's loss near its peak, what do those writes wait for, and do two loops use the cores that one leaves idle?
+One machine cannot say. It has no tunnels and no uneven hosts, and nine nodes on it do not show the 20 s that 18 machines once did. 18 nodes are the fewest with three zones in which a rack is a small part and a node has a fleet's peers.
