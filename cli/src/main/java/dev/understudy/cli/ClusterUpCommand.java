@@ -81,7 +81,7 @@ final class ClusterUpCommand implements Callable<Integer> {
       names = "--partitions",
       paramLabel = "P",
       description =
-          "Default: 75 for each node. With streams at least 7200, if all rows belong to keys.")
+          "Default: 75 for each node. With the setting streams at least 7200, if all rows belong to keys.")
   private @Nullable Integer partitions;
 
   @Option(
@@ -230,7 +230,7 @@ final class ClusterUpCommand implements Callable<Integer> {
             Objects.requireNonNullElse(hosts, ClusterLayout.LOOPBACK),
             Objects.requireNonNullElse(managerHosts, 0),
             Objects.requireNonNullElse(index, 0));
-    shape.warnIfCrowded(launch.tuning.settings());
+    shape.warnIfCrowded(launch.tuning.settings(), first.store());
     return ClusterFile.describing(shape, first, nodeCount);
   }
 
@@ -254,7 +254,7 @@ final class ClusterUpCommand implements Callable<Integer> {
     Schema service = first.serviceOptions().bind().description();
     boolean areCheap =
         first.store() == StoreKind.DISK
-            && Tuning.wantsStreams(launch.tuning.settings())
+            && Tuning.asksForStreams(launch.tuning.settings())
             && service.hasOnlyRowsOfKeys();
     return Math.max(areCheap ? PARTITIONS_IN_STREAMS : 0, PARTITIONS_PER_NODE * nodeCount);
   }

@@ -2,6 +2,7 @@ package dev.understudy.cli.cluster;
 
 import dev.understudy.env.Address;
 import dev.understudy.manager.ClusterPlan;
+import dev.understudy.process.options.StoreKind;
 import dev.understudy.process.support.Ranges;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.settings.Tuning;
@@ -56,9 +57,10 @@ public record ClusterLayout(
     }
   }
 
-  /** A manager would say the same, but only in its log. */
-  public void warnIfCrowded(Settings settings) {
-    Tuning.plan(settings, partitions, replicas, nodes * loops)
+  /** A manager would say the same, but only in its log, and it does not know the store. */
+  public void warnIfCrowded(Settings settings, StoreKind store) {
+    ClusterPlan plan = Tuning.plan(settings, partitions, replicas, nodes * loops);
+    (store == StoreKind.DISK ? plan : plan.withoutStreams().with(0))
         .warningOfCrowding(nodes * loops)
         .ifPresent(text -> System.err.println("Warning: " + text));
   }

@@ -170,7 +170,6 @@ public final class Drill {
             ClusterLayout.LOOPBACK,
             0,
             0);
-    shape.warnIfCrowded(scenario.settings());
     Path file = Files.writeString(root.resolve("scenario.toml"), scenario.toToml());
 
     boolean faulty = linkMbit > 0 || DrillAbilities.needsFaultyProcesses(scenario);
@@ -181,6 +180,7 @@ public final class Drill {
                 scenario.settings().values().isEmpty()
                     ? List.of()
                     : List.of("--config=" + file.toAbsolutePath()));
+    shape.warnIfCrowded(scenario.settings(), launch.store());
     return ClusterFile.describing(
         shape, launch, fleet.nodes() - Injector.latecomers(scenario).size());
   }

@@ -31,14 +31,14 @@ public record ClusterPlan(
   public static final int MAX_REPLICAS = 5;
 
   /**
-   * Whether a new cluster gets streams unasked, so that a node's work does not follow its
-   * partitions. It is off until the searches and the audit with streams are clean. See the
-   * journal's streams.md.
+   * Beyond this a new cluster gets streams unasked, so that a node's work does not follow its
+   * partitions. The usual 75 partitions a node stay well below. See the journal's
+   * streams-by-default.md.
    */
-  public static final boolean STREAMS_BY_DEFAULT = false;
+  private static final int MOST_LONE_REPLICAS_PER_LOOP = 1000;
 
-  /** Enough to balance a loop's load in slices of 6%, and to spread its roles when it fails. */
-  private static final int STREAMS_PER_LOOP = 16;
+  /** They are never divided, so this many must still share the load out on a tenfold fleet. */
+  private static final int STREAMS_PER_LOOP = 75;
 
   /** A zone's loss changes every stream, and writes wait 20 ms longer for each thousand. */
   private static final int ENOUGH_STREAMS = 9600;
@@ -46,7 +46,7 @@ public record ClusterPlan(
   private static final int LEAST_STREAMS_PER_LOOP = 4;
 
   /** A failure changes each of them, and docs/streams.md has what that costs. */
-  private static final int MOST_LONE_REPLICAS_PER_LOOP = 20_000;
+  private static final int CROWDED_REPLICAS_PER_LOOP = 20_000;
 
   public ClusterPlan {
     require("partitions", partitions, 1, MAX_PARTITIONS);
@@ -76,10 +76,11 @@ public record ClusterPlan(
     this(partitions, replicas, expectedNodes, 1, Layout.DEFAULT_COPYSETS, 0);
   }
 
-  /** There are none where they would be no fewer than the partitions. */
-  public static int usualStreams(int partitions, int loops) {
-    long streams = streamsFor(loops, STREAMS_PER_LOOP);
-    return streams < partitions ? (int) streams : 0;
+  /** How many a new cluster of this shape gets on the disk store, unless it is told otherwise. */
+  public int usualStreams() {
+    return replicasOnEach(expectedNodes) <= MOST_LONE_REPLICAS_PER_LOOP
+        ? 0
+        : (int) streamsFor(expectedNodes, STREAMS_PER_LOOP);
   }
 
   /** A large fleet gets fewer for each loop than are wanted. */
@@ -90,19 +91,20 @@ public record ClusterPlan(
 
   /** Present if so many loops would have too many of its partitions, and none is in a stream. */
   public Optional<String> warningOfCrowding(int loops) {
-    long each = (long) partitions * Math.min(replicas, loops) / loops;
-    if (streams > 0 || each <= MOST_LONE_REPLICAS_PER_LOOP) {
+    long each = replicasOnEach(loops);
+    if (streams > 0 || each <= CROWDED_REPLICAS_PER_LOOP) {
       return Optional.empty();
     }
     return Optional.of(
         ("each loop holds %d partitions without streams, and with over %d a failure can stall writes"
-                + " for a minute. Create the cluster on the disk store with the settings streams=%d"
-                + " and regroup=%d, or restart its managers with the latter. See docs/streams.md")
-            .formatted(
-                each,
-                MOST_LONE_REPLICAS_PER_LOOP,
-                usualStreams(partitions, loops),
-                STREAMS_PER_LOOP));
+                + " for a minute. Add nodes, or move to a new cluster on the disk store, which gets"
+                + " streams unless it is told streams=0. On the disk store the managers' setting"
+                + " regroup=16 makes them in place. See docs/streams.md")
+            .formatted(each, CROWDED_REPLICAS_PER_LOOP));
+  }
+
+  private long replicasOnEach(int loops) {
+    return (long) partitions * Math.min(replicas, loops) / loops;
   }
 
   /** How many configurations it begins with: one for each stream, or else for each partition. */

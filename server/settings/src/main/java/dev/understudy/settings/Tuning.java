@@ -93,23 +93,20 @@ public final class Tuning {
   public static ClusterPlan plan(
       Settings settings, int partitions, int replicas, int expectedNodes) {
     ClusterPlan usual = new ClusterPlan(partitions, replicas, expectedNodes);
-    if (settings.count("streams", 0) > 0 && !wantsStreams(settings)) {
+    boolean onDisk = settings.text("store", "disk").equals("disk");
+    if (asksForStreams(settings) && !onDisk) {
       throw new IllegalArgumentException("the setting streams needs the disk store");
     }
-    int usualStreams =
-        wantsStreams(settings) ? ClusterPlan.usualStreams(partitions, expectedNodes) : 0;
     return new ClusterPlan(
         partitions,
         replicas,
         expectedNodes,
         settings.count("min_copies", usual.minCopies()),
         settings.count("copysets", usual.copysetsPerNode()),
-        Math.min(partitions, settings.count("streams", usualStreams)));
+        Math.min(partitions, settings.count("streams", onDisk ? usual.usualStreams() : 0)));
   }
 
-  /** Whether a new cluster with many partitions gets streams. */
-  public static boolean wantsStreams(Settings settings) {
-    return settings.count("streams", ClusterPlan.STREAMS_BY_DEFAULT ? 1 : 0) > 0
-        && settings.text("store", "disk").equals("disk");
+  public static boolean asksForStreams(Settings settings) {
+    return settings.count("streams", 0) > 0;
   }
 }

@@ -134,6 +134,10 @@ public final class EmulatedCluster implements Targets.View {
             scenario.settings(), fleet.partitions(), fleet.replicas(), firstNodes * fleet.loops());
   }
 
+  public boolean plansStreams() {
+    return plan.streams() > 0;
+  }
+
   private int enabledLevel() {
     return managers.stream()
         .mapToInt(host -> host.manager == null ? 0 : host.manager.level())

@@ -17,6 +17,8 @@ class ManyPartitionsTest {
             nodes = 3
             partitions = 3000
             latency = "10ms"
+            [settings]
+            streams = 0
             [workload]
             users = 15000
             zipf = 0

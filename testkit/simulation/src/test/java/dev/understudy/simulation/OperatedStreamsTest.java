@@ -16,6 +16,8 @@ import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.protocol.wire.Levels;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An operator of a cluster with streams names and counts partitions, as without them. */
 class OperatedStreamsTest {
@@ -98,7 +100,17 @@ class OperatedStreamsTest {
     try (Story story =
         Story.withoutEvents(1, "fleet.racks", 1, "fleet.nodes", 1, "fleet.partitions", 20_001)) {
       String warnings = new StoryOperator(story).status().warnings().toString();
-      assertTrue(warnings.contains("streams=16 and regroup=16"), warnings);
+      assertTrue(warnings.contains("regroup=16"), warnings);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"disk, 1001, 225", "disk, 1000, 0", "memory, 1001, 0"})
+  void aCrowdedClusterOnTheDiskStoreGetsStreamsUnasked(String store, int partitions, int streams) {
+    try (Story story =
+        Story.withoutEvents(1, "settings.store", store, "fleet.partitions", partitions)) {
+      assertEquals(1L, story.client.append("served"));
+      assertEquals(streams, new StoryOperator(story).status().streams());
     }
   }
 

@@ -21,6 +21,7 @@ class SecondFaultTest {
       partitions = 6000
       disk_mb_s = 100
       [settings]
+      streams = 0
       cpu_role = "%s"
       [workload]
       users = 50_000

@@ -60,7 +60,7 @@ final class StatusWarnings {
               + state.plan().expectedNodes()
               + " nodes have registered");
       if (state.plan().streams() > 0) {
-        warnings.add("the setting streams needs a build with feature level 3 on every machine");
+        warnings.add("its streams need a build with feature level 3 on every machine");
       }
       if (raft.epoch() == 0 && state.entries().size() < state.plan().expectedNodes()) {
         warnings.add(

@@ -34,6 +34,21 @@ class StreamLayoutTest {
   }
 
   @Test
+  void theUsualPartitionsStayAloneAndACrowdGetsStreams() {
+    assertEquals(
+        List.of(0, 0, 0, 675, 3600, 9600),
+        Stream.of(
+                new ClusterPlan(225, 3, 3),
+                new ClusterPlan(375, 5, 5),
+                new ClusterPlan(300_000, 3, 4000),
+                new ClusterPlan(300_000, 3, 9),
+                new ClusterPlan(300_000, 3, 48),
+                new ClusterPlan(300_000, 3, 400))
+            .map(ClusterPlan::usualStreams)
+            .toList());
+  }
+
+  @Test
   void onlyLonePartitionsCrowdALoop() {
     ClusterPlan alone = new ClusterPlan(300_000, 3, 9);
     assertEquals(

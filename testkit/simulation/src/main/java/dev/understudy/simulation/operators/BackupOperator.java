@@ -62,7 +62,7 @@ public final class BackupOperator implements LogTail.Listener {
   public BackupOperator(
       World world, EmulatedCluster cluster, ArchiveCheck check, Scenario scenario) {
     Fleet fleet = scenario.fleet();
-    hasStreams = scenario.settings().count("streams", 0) > 0;
+    hasStreams = cluster.plansStreams();
     this.cluster = cluster;
     this.check = check;
     partitions = fleet.partitions();
