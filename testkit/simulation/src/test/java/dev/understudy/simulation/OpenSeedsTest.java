@@ -1,6 +1,5 @@
 package dev.understudy.simulation;
 
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.marks.ExpectedToFail;
@@ -142,11 +141,8 @@ class OpenSeedsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "after a recovery that lost writes, the checkers' list of entries has a gap",
-      with = "cannot follow")
   void aReplicasRowsCanBeComparedAfterARecoveryBesideRegroupings() {
-    assertDoesNotThrow(() -> assertHold(202_801_100_559L));
+    assertHold(202_801_100_559L);
   }
 
   private static void assertHold(long... seeds) {

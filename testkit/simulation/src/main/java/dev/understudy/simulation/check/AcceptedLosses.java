@@ -44,6 +44,11 @@ final class AcceptedLosses {
     long index;
     long term;
     long firstLostTerm;
+
+    /** The term in which the source's log ended. */
+    long lastKeptTerm;
+
+    final Set<Long> lostTerms = new HashSet<>();
     long firstLostNanos = Long.MAX_VALUE;
 
     Fork(long firstForcedAt) {
@@ -62,7 +67,9 @@ final class AcceptedLosses {
       return isAfter(entry.term())
           && entry.index() >= index
           && entry.term() >= firstLostTerm
-          && entry.term() != term;
+          && entry.term() != term
+          // Primaries that never committed may have taken turns, so the branches' terms interleave.
+          && (entry.term() > lastKeptTerm || lostTerms.contains(entry.term()));
     }
   }
 
@@ -111,6 +118,7 @@ final class AcceptedLosses {
       }
       lastFork().lastForcedAt = forcedAt;
       lastFork().forcedNanos = nanos;
+      lastFork().lastKeptTerm = config.evidence().floor().term();
       accepted = Objects.requireNonNullElse(offered, new Offer(0, 0));
       offered = null;
       hasOpened = false;
@@ -233,6 +241,7 @@ final class AcceptedLosses {
     fork.term = first.term();
     fork.index = index;
     fork.firstLostTerm = replacedTerm(index);
+    from(index).forEach(lost -> fork.lostTerms.add(lost.entry.term()));
     giveUp(from(index));
     from(index).forEach(lost -> lost.writes.forEach(each -> redoneIds.remove(undated(each.id))));
     from(index).clear();

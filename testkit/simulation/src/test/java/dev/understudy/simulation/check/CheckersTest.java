@@ -382,6 +382,25 @@ class CheckersTest {
     }
   }
 
+  /** The history had terms 1, 2 and 5, and the source's log terms 1 and 4. */
+  @ParameterizedTest
+  @CsvSource({"2, true", "4, false", "5, true", "6, true"})
+  void aRecoveredHistoryMayHaveATermBetweenThoseThatItGaveUp(long term, boolean isGivenUp) {
+    AcceptedLosses losses = new AcceptedLosses(0, verdicts);
+    long[] terms = {1, 2, 5};
+    for (int i = 1; i <= terms.length; i++) {
+      losses.onFirstApplied(
+          new AcceptedLosses.Applied(Entry.opening(terms[i - 1], i, 0, 1), i, List.of()));
+    }
+    losses.onAccepted(new AcceptedLosses.Offer(1, 0));
+    forcedAt = 9;
+    floor = new EntryId(4, 3);
+    losses.onConfigured(configure(9, 0), 4);
+    losses.fork(Entry.opening(1, 2, 0, 1));
+
+    assertEquals(isGivenUp, losses.isGivenUp(Entry.opening(term, 3, 0, 1)));
+  }
+
   @Test
   void aSecondRecoveryDoesNotVouchForAnAnswerThatTheFirstGaveUp() {
     AcceptedLosses losses = new AcceptedLosses(0, verdicts);
