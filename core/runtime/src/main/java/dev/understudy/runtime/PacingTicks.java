@@ -22,6 +22,8 @@ public final class PacingTicks {
   private boolean leftUnread;
   private boolean isOnBeat;
   private long beatNanos;
+  private Runnable fetch = () -> {};
+  private volatile boolean fetches;
 
   void follow(Pacing chosen) {
     pacing = chosen;
@@ -34,6 +36,16 @@ public final class PacingTicks {
   /** Whether small frames are to wait for {@link #hold}. */
   public boolean holdsSends() {
     return isPacing() || isOnBeat;
+  }
+
+  /** Has each sending begin with this, which gets what another thread has left to send. */
+  public void fetchWith(Runnable task) {
+    fetch = task;
+  }
+
+  /** For that thread. If this holds after it has left something, that will be fetched. */
+  public boolean fetches() {
+    return fetches;
   }
 
   public void onPeerRead(Pacing.Peer peer, int bytes) {
@@ -52,6 +64,10 @@ public final class PacingTicks {
   /** Called between turns. Sends what is due, and says how long to leave the sockets unread. */
   long restNanos(long nowNanos, boolean gathers) {
     gapNanos = pacing.gapNanos(nowNanos);
+    if (fetches != isPacing()) {
+      fetches = isPacing();
+      fetch.run();
+    }
     isOnBeat = gathers && !isPacing();
     boolean readAgain = leftUnread;
     leftUnread = false;
@@ -75,6 +91,10 @@ public final class PacingTicks {
     return readAgain ? 0 : Math.min(readAtNanos, sendAtNanos) - nowNanos;
   }
 
+  long untilSendNanos(long nowNanos) {
+    return isPacing() ? sendAtNanos - nowNanos : Long.MAX_VALUE;
+  }
+
   boolean isOnBeat() {
     return isOnBeat;
   }
@@ -85,6 +105,9 @@ public final class PacingTicks {
   }
 
   void sendHeld() {
+    if (fetches) {
+      fetch.run();
+    }
     for (Runnable send = heldSends.poll(); send != null; send = heldSends.poll()) {
       send.run();
     }

@@ -16,6 +16,7 @@ import io.netty.util.concurrent.ThreadAwareExecutor;
 import java.util.IdentityHashMap;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,9 @@ public final class Poller implements IoHandler {
 
   private boolean lent;
 
+  private final AtomicInteger readHolds = new AtomicInteger();
+  private volatile @Nullable Thread awaitingRelease;
+
   Poller(ThreadAwareExecutor loop, PacingTicks ticks) {
     this.ticks = ticks;
     epoll = EpollIoHandler.newFactory().newHandler(loop);
@@ -75,6 +79,17 @@ public final class Poller implements IoHandler {
 
   void giveBack() {
     unattended.release();
+  }
+
+  /** Leaves the sockets alone until {@link #releaseReads}. Tasks and timers go on. */
+  public void holdReads() {
+    readHolds.incrementAndGet();
+  }
+
+  /** From any thread. */
+  public void releaseReads() {
+    readHolds.decrementAndGet();
+    LockSupport.unpark(awaitingRelease);
   }
 
   /** Asks the reader first whenever the channel has bytes. If it says false, Netty reads them. */
@@ -91,6 +106,9 @@ public final class Poller implements IoHandler {
       return runOnBeat(context, now + restNanos, restNanos > 0);
     } else if (restNanos > 0) {
       rest(context, restNanos);
+      return 0;
+    } else if (readHolds.get() > 0) {
+      awaitRelease(context, now);
       return 0;
     } else if (ticks.isPacing()) {
       return epoll.run(NO_WAIT);
@@ -132,6 +150,15 @@ public final class Poller implements IoHandler {
       busy.start(System.nanoTime());
     }
     resting = null;
+  }
+
+  private void awaitRelease(IoHandlerContext context, long nowNanos) {
+    ticks.onLeftUnread();
+    awaitingRelease = Thread.currentThread();
+    if (readHolds.get() > 0) {
+      rest(context, ticks.untilSendNanos(nowNanos));
+    }
+    awaitingRelease = null;
   }
 
   private void takeBack() {

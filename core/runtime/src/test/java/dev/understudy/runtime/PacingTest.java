@@ -17,6 +17,8 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PacingTest {
   private static final long MILLISECOND = 1_000_000;
@@ -77,13 +79,16 @@ class PacingTest {
     assertTrue(sent.contains("late"));
   }
 
-  @Test
-  void aPacedLoopKeepsHeldAndLargeFramesInOrder() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPacedLoopKeepsHeldAndLargeFramesInOrder(boolean hasSocketThread) throws Exception {
     nowNanos = System.nanoTime();
     // This clock is then five seconds ahead, so the gap stays for that long.
     gapAfter(16, 5, 300);
     Address address = Loops.freeAddress();
-    RealEnvironment server = loops.start(address);
+    RealEnvironment server =
+        loops.start(
+            loops.options(address, null, Security.LOOPBACK).withSocketThread(hasSocketThread));
     server.pace(pacing);
     on(server, () -> Loops.echo(server));
     RealEnvironment client = loops.start((Address) null);

@@ -134,7 +134,8 @@ public final class Server implements Endpoints.Roles {
       Address listen = options.listening(options.address(loop).port());
       host(
           RuntimeOptions.server(loopName, listen, directory, security)
-              .withMaxConnections(maxConnections),
+              .withMaxConnections(maxConnections)
+              .withSocketThread(isNode && Boolean.getBoolean("understudy.socketThread")),
           loop,
           starter);
       List<Hosted> started = List.copyOf(hosted);

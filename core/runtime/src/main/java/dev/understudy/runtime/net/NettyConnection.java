@@ -67,7 +67,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
 
   private @Nullable ByteBuf unread;
   private Identity identity = Identity.any(Rights.CLIENT);
-  private boolean ready;
+
+  /** The loop of a {@link SocketThread} reads it, and then the channel, to ask the kernel. */
+  private volatile boolean ready;
+
   private boolean reading = true;
   private boolean queued;
   private boolean heard;
@@ -125,9 +128,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
 
   @Override
   public void send(byte[] frame, int length) {
-    if (length > Network.MAX_FRAME_BYTES) {
-      throw new IllegalArgumentException("a frame of " + length + " bytes is too long");
-    }
+    requireFits(length);
     if (closed || ending != null) {
       return;
     }
@@ -151,6 +152,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
       if (sizes.isRationed() && backlogBytes() > 0) {
         network.unsent.onQueued(this, length);
       }
+    }
+  }
+
+  static void requireFits(int length) {
+    if (length > Network.MAX_FRAME_BYTES) {
+      throw new IllegalArgumentException("a frame of " + length + " bytes is too long");
     }
   }
 
@@ -229,6 +236,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     if (admission != null && ending == null) {
       admission.onClient(this);
     }
+  }
+
+  boolean isRationed() {
+    return sizes.isRationed();
   }
 
   /** The socket's file descriptor, or 0 before it has one. */

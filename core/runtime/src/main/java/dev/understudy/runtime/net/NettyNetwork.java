@@ -38,6 +38,12 @@ public final class NettyNetwork implements Network {
   private static final ChannelOption<Integer> SEGMENT_BYTES =
       new IntegerUnixChannelOption("TCP_MAXSEG", 6, 2);
 
+  /**
+   * Lifts {@link Connection#segmentLimit}, which saves packets where they may be larger. It is off
+   * because a path that loses those then stalls. See journal/sockets-off-the-loop.md.
+   */
+  private static final boolean JUMBO = Boolean.getBoolean("understudy.jumboFrames");
+
   private static final int ACCEPTS_PER_TURN = 256;
 
   final Loop loop;
@@ -54,11 +60,11 @@ public final class NettyNetwork implements Network {
   private final HostNames names = new HostNames(InetAddress::getByName, System::nanoTime);
   private final Throttle warnings = Throttle.ofWarnings();
 
-  public NettyNetwork(Loop loop, RuntimeOptions options) {
+  public NettyNetwork(Loop loop, RuntimeOptions options, UdpObituaries obituaries) {
     this.loop = loop;
     this.options = options;
     budget = new ReadBudget(loop);
-    obituaries = new UdpObituaries(loop, options);
+    this.obituaries = obituaries;
   }
 
   @Override
@@ -131,7 +137,8 @@ public final class NettyNetwork implements Network {
         .channel(EpollSocketChannel.class)
         .option(
             SEGMENT_BYTES,
-            Connection.segmentLimit(!address.getAddress().isLoopbackAddress()).orElse(null))
+            Connection.segmentLimit(!JUMBO && !address.getAddress().isLoopbackAddress())
+                .orElse(null))
         .handler(initializer(channel -> connection.attach(channel, tls)))
         .connect(address)
         .addListener(

@@ -77,6 +77,11 @@ final class ReadBudget {
     postponedBytes += bytes;
   }
 
+  /** The same, between two turns. */
+  void onSpent(int bytes) {
+    spentBytes += bytes;
+  }
+
   /** See {@link Network#LONG_TURN_NANOS}. */
   boolean isTurnLong() {
     return System.nanoTime() - turnStartNanos >= Network.LONG_TURN_NANOS;

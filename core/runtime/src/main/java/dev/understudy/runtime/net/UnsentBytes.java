@@ -17,7 +17,7 @@ final class UnsentBytes {
   static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(MAX_BYTES, MAX_BYTES);
 
   /** One record of TLS. More has nothing to gain from waiting. */
-  private static final int MAX_HELD_BYTES = 16 << 10;
+  static final int MAX_HELD_BYTES = 16 << 10;
 
   private final Loop loop;
   private final Runnable sendHeld = this::sendHeld;
@@ -26,12 +26,12 @@ final class UnsentBytes {
   private @Nullable ByteBuf held;
 
   /** Null until the other side is reached and, under TLS, identified. */
-  private @Nullable Channel socket;
+  private volatile @Nullable Channel socket;
 
   /** Bytes that Netty cannot be given yet: there is no socket, or their turn was borrowed. */
   private @Nullable ByteBuf early;
 
-  private boolean nettyMayHold;
+  private volatile int earlyBytes;
 
   UnsentBytes(Loop loop) {
     this.loop = loop;
@@ -77,7 +77,7 @@ final class UnsentBytes {
         loop.execute(this::writeEarly);
       }
     }
-    early.writeBytes(bytes);
+    earlyBytes = early.writeBytes(bytes).readableBytes();
     bytes.release();
   }
 
@@ -87,21 +87,22 @@ final class UnsentBytes {
     if (waiting != null && socket != null && socket.isActive()) {
       write(socket, waiting);
     }
+    earlyBytes = 0;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // A failure goes to exceptionCaught.
   private void write(Channel to, ByteBuf bytes) {
-    nettyMayHold = true;
     to.writeAndFlush(bytes, to.voidPromise());
   }
 
+  /** Any thread may ask. */
   long bytes() {
-    long earlyBytes = early == null ? 0 : early.readableBytes();
-    if (!nettyMayHold || socket == null) {
-      return earlyBytes;
+    int waiting = earlyBytes;
+    Channel to = socket;
+    if (to == null) {
+      return waiting;
     }
-    long held = socket.isActive() ? MAX_BYTES + 1 - socket.bytesBeforeUnwritable() : 0;
-    nettyMayHold = held > 0;
-    return earlyBytes + held;
+    long roomBytes = to.bytesBeforeUnwritable();
+    return waiting + (to.isActive() ? MAX_BYTES + 1 - roomBytes : 0);
   }
 }
