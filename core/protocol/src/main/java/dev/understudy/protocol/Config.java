@@ -162,7 +162,16 @@ public record Config(
   }
 
   /** A member to be. It takes any full copy from the source if it can, or else from any member. */
-  public record Learner(int node, long disk, int source) {}
+  public record Learner(int node, long disk, int source) {
+    /** A former that is fed, but joins only if writes need it. It needs the fourth level. */
+    public static Learner reserve(Member former) {
+      return new Learner(former.node(), former.disk(), former.node());
+    }
+
+    public boolean isReserve() {
+      return source == node;
+    }
+  }
 
   /** A partition with nothing under way, and nobody but its members. */
   public static Config settled(
@@ -318,6 +327,16 @@ public record Config(
     return !evidence.gaps().isEmpty()
         && evidence.gaps().stream()
             .anyMatch(gap -> gap.contains(lastTerm) && !gap.waived().contains(node));
+  }
+
+  /** See {@link Learner#reserve}. */
+  public boolean isReserve(int node) {
+    for (int i = 0; i < learners.size(); i++) {
+      if (learners.get(i).node() == node) {
+        return learners.get(i).isReserve();
+      }
+    }
+    return false;
   }
 
   /** Whether the node has any role. */

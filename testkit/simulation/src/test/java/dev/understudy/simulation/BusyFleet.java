@@ -8,12 +8,11 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Partitioning;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Nodes in three zones, which a stream of writes that is quick to emulate keeps half busy. */
 final class BusyFleet implements AutoCloseable {
@@ -27,9 +26,6 @@ final class BusyFleet implements AutoCloseable {
   /** In a second. */
   long writesForEachNode = 100;
 
-  /** By user, the part of a write's wait that does not count. */
-  private final Map<String, Long> owedNanos = new HashMap<>();
-
   private final String[] users;
   private final TreeMap<Long, Long> openSinceNanos = new TreeMap<>();
   private final int nodes;
@@ -40,13 +36,12 @@ final class BusyFleet implements AutoCloseable {
     this(seed, nodes, "settings.cpu_write", "600us");
   }
 
-  /** Takes the price of what keeps the nodes busy. */
-  BusyFleet(long seed, int nodes, String setting, String price) {
+  /** Takes the price of what keeps the nodes busy, and any other keys and values. */
+  BusyFleet(long seed, int nodes, Object... keysAndValues) {
     this.nodes = nodes;
     users = new String[EVEN_SHARE * nodes];
-    story =
-        new Story(
-            seed,
+    Stream<Object> shape =
+        Stream.of(
             "fleet.nodes",
             nodes,
             "fleet.racks",
@@ -55,10 +50,9 @@ final class BusyFleet implements AutoCloseable {
             3,
             "fleet.partitions",
             users.length,
-            setting,
-            price,
             "settings.cpu_message",
             "100us");
+    story = new Story(seed, Stream.concat(shape, Stream.of(keysAndValues)).toArray());
     for (int user = 0; user < 20 * users.length; user++) {
       users[Partitioning.partitionOf("u" + user, users.length)] = "u" + user;
     }
@@ -90,13 +84,6 @@ final class BusyFleet implements AutoCloseable {
         .filter(node -> node % 3 == zone)
         .mapToObj(story::node)
         .forEach(Machine::isolate);
-  }
-
-  /** Lets the partitions that are short of a member now wait so much longer. */
-  void allowShortOnes(Duration wait) {
-    Arrays.stream(users)
-        .filter(user -> story.config(user).completeMembers() < 3)
-        .forEach(user -> owedNanos.put(user, wait.toNanos()));
   }
 
   long led(int node) {
@@ -131,7 +118,7 @@ final class BusyFleet implements AutoCloseable {
     }
     String user = users[story.client.env.random().nextInt(users.length)];
     long write = writes++;
-    openSinceNanos.put(write, story.world.nanos() + owedNanos.getOrDefault(user, 0L));
+    openSinceNanos.put(write, story.world.nanos());
     story.client.client.write(
         user,
         story.inbox.contract().method("append").encode(user, "hello"),

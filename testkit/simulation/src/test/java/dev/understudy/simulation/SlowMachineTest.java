@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.emulator.Machine;
 import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.operations.Event;
@@ -122,12 +123,10 @@ class SlowMachineTest {
 
   @ParameterizedTest
   @ValueSource(ints = {5, 11})
-  void aZoneThatIsLostBesideItCostsUnderASecondBeyondAnyCopy(int secondsLater) {
+  void aZoneThatIsLostBesideItCostsUnderASecond(int secondsLater) {
     try (BusyFleet fleet = new BusyFleet(1, 9)) {
       fleet.story.node(0).scaleProcessorTime(500);
       fleet.story.await(() -> fleet.held(0) == 0);
-      // They will have one member left, and then wait for a second copy (rule 1).
-      fleet.allowShortOnes(ofSeconds(3));
       fleet.story.run(ofSeconds(secondsLater));
 
       fleet.loseZone(1);
@@ -138,6 +137,38 @@ class SlowMachineTest {
         assertTrue(sound >= 2, "it depends on the slow node: " + config);
       }
       assertWaitsUnder(1000, fleet, 4);
+    }
+  }
+
+  @Test
+  void oneThatIsBackButFarBehindWithApplyingIsASecondCopy() {
+    try (BusyFleet fleet = new BusyFleet(1, 9)) {
+      fleet.story.cluster.nodes.get(0).hold(Machine::kill);
+      fleet.story.run(ofSeconds(5));
+      fleet.story.cluster.nodes.get(0).release();
+      fleet.story.node(0).scaleProcessorTime(350);
+      fleet.story.run(ofSeconds(3));
+      assertEquals(0, fleet.held(0));
+
+      fleet.loseZone(1);
+      assertWaitsUnder(2000, fleet, 5);
+    }
+  }
+
+  /** It is aside, on trial, and being replaced. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 11, 25})
+  void itIsTheSecondCopyWhileAnotherWouldTakeLong(int secondsLater) {
+    try (BusyFleet fleet =
+        new BusyFleet(1, 9, "settings.cpu_write", "600us", "fleet.ballast", "500MB")) {
+      fleet.story.node(0).scaleProcessorTime(500);
+      fleet.story.await(() -> fleet.held(0) == 0);
+      fleet.story.run(ofSeconds(secondsLater));
+      assertTrue(fleet.shortOfAMember() > EVEN_SHARE);
+
+      fleet.loseZone(1);
+      assertWaitsUnder(2000, fleet, 5);
+      assertTrue(fleet.configs().stream().allMatch(config -> config.lastingMembers() >= 2));
     }
   }
 

@@ -77,6 +77,30 @@ final class Repairs {
     }
   }
 
+  /**
+   * Has a former that is aside for being slow fed until the partition is whole, so that it can be
+   * the second copy at once if another member fails. See journal/a-second-copy-at-hand.md.
+   */
+  void keepReserves(Draft draft) {
+    if (facts.state.level() < Levels.FOURTH || draft.completeMembers().size() >= facts.replicas()) {
+      return;
+    }
+    for (Member former : draft.formers()) {
+      NodeView view = facts.view(former);
+      if ((view.health() == Health.SLOW
+              || (view.health() == Health.UP && fleet.overloadedMachines().isOnTrial(view)))
+          && draft.isIntactFormer(former.node())
+          && !draft.isHolder(former.node())
+          && former.node() != draft.primary().node()
+          && facts.isLed(draft)
+          && !isTight(view, draft)
+          && canFollow(view, draft)) {
+        facts.agenda.reached("manager: a slow node is kept in reserve");
+        draft.learners.add(Config.Learner.reserve(former));
+      }
+    }
+  }
+
   /** Starts moving a whole partition's replica, if a copy can be admitted now. */
   void tryMove(Draft draft, int from, NodeView to) {
     if (facts.agenda.now() >= facts.mayLearnAtNanos(draft, to)
@@ -189,8 +213,11 @@ final class Repairs {
   }
 
   private boolean isReady(NodeView view, Draft draft) {
-    return view.health() == Health.UP
-        && !SiblingLoops.isBesideABetterLoop(view.node(), draft)
+    return view.health() == Health.UP && canFollow(view, draft);
+  }
+
+  private boolean canFollow(NodeView view, Draft draft) {
+    return !SiblingLoops.isBesideABetterLoop(view.node(), draft)
         && !facts.isOutOfReach(draft, view)
         && mayLearnForSpace(view, draft)
         && facts.hasPassed(facts.mayLearnAtNanos(draft, view), draft)

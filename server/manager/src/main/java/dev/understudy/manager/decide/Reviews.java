@@ -142,8 +142,11 @@ final class Reviews {
     succession.review(draft);
     handovers.review(draft);
     dismissals.review(draft);
+    // A reserve takes no other node's place, so the rules for learners do not see it.
+    draft.learners.removeIf(each -> each.isReserve() && each.node() != draft.primary().node());
     standIns.review(draft);
     repairs.review(draft);
+    repairs.keepReserves(draft);
     holds.withdrawUnheardLearners(draft);
     track(draft);
   }

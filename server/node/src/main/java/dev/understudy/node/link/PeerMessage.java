@@ -233,7 +233,12 @@ public sealed interface PeerMessage {
      * It would be whole, but for some of its stream's partitions, which are damaged or have
      * stopped. It needs the fourth level.
      */
-    PARTLY_WHOLE;
+    PARTLY_WHOLE,
+    /**
+     * Its state and log together are a whole copy, but it is far behind with applying, and would be
+     * slow to take over. It needs the fourth level.
+     */
+    UNAPPLIED;
 
     private static final Fitness[] ALL = values();
   }

@@ -308,7 +308,7 @@ public final class Proposer {
    */
   private boolean hasTheState(Follower follower) {
     if (follower.fitness() != Fitness.PARTLY_WHOLE) {
-      return follower.fitness() == Fitness.WHOLE;
+      return follower.fitness() == Fitness.WHOLE || follower.fitness() == Fitness.UNAPPLIED;
     }
     Config config = replica.config();
     Stop own = StoppedReplicas.of(replica);
@@ -324,9 +324,18 @@ public final class Proposer {
   private boolean isReadyToJoin(Follower learner) {
     return learner.keepsUp()
         && hasTheState(learner)
-        && (primary.followers.isShortOfAMachine()
-            || (!primary.lagging.wouldLag(learner)
-                && (learner.isLeftOut || (learner.link.isSteady() && !learner.isBusyElsewhere()))));
+        && (primary.followers.isShortOfAMachine() || wouldKeepUp(learner));
+  }
+
+  private boolean wouldKeepUp(Follower learner) {
+    if (replica.config().isReserve(learner.member.node())) {
+      // Being fed without a break says nothing for a node that was too slow.
+      learner.isLeftOut = false;
+      return false;
+    }
+    return learner.fitness() != Fitness.UNAPPLIED
+        && !primary.lagging.wouldLag(learner)
+        && (learner.isLeftOut || (learner.link.isSteady() && !learner.isBusyElsewhere()));
   }
 
   /**

@@ -35,7 +35,7 @@ public final class Applier implements LogReader {
 
   /** Applies as much as is committed and at hand. */
   void run() {
-    while (canApply() && (replica.isComplete() ? applyNext() : applyInItsSlice())) {}
+    while (canApply() && (replica.appliesAtLeisure() ? applyInItsSlice() : applyNext())) {}
     if (isFarBehind && (reading || hasTurn)) {
       log.uncacheThrough(replica.commitIndex());
     }
@@ -75,7 +75,7 @@ public final class Applier implements LogReader {
    * members' writes.
    */
   private boolean isHeldBack() {
-    return !replica.isComplete() && state.isBehind();
+    return replica.appliesAtLeisure() && state.isBehind();
   }
 
   /** Whether committed entries are waiting for the disk or for their turn. */

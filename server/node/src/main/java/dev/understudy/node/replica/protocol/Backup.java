@@ -270,12 +270,17 @@ public final class Backup implements ReplicaRole {
     if (replica.aligner.isLogFull() && replica.node.parts.switchboard().level() >= Levels.SECOND) {
       return Fitness.LOG_FULL;
     }
-    boolean whole = replica.hasState() && (replica.isComplete() || hasCaughtUp());
-    if (!whole) {
+    if (!replica.hasState()) {
       return Fitness.LOG_ONLY;
     }
+    boolean isBehind = replica.appliesAtLeisure() && !hasCaughtUp();
+    replica.owesReplay = isBehind && (replica.owesReplay || isNeededUnapplied());
     Stop stop = StoppedReplicas.of(replica);
-    if (stop == null) {
+    if (isBehind) {
+      return replica.owesReplay && stop == null && canReplay()
+          ? Fitness.UNAPPLIED
+          : Fitness.LOG_ONLY;
+    } else if (stop == null) {
       return Fitness.WHOLE;
     }
     return replica.config().stream() != null
@@ -283,6 +288,18 @@ public final class Backup implements ReplicaRole {
             && replica.node.parts.switchboard().level() >= Levels.FOURTH
         ? Fitness.PARTLY_WHOLE
         : Fitness.LOG_ONLY;
+  }
+
+  /** Writes wait for a second copy, and applying adds nothing to what this disk holds (rule 6). */
+  private boolean isNeededUnapplied() {
+    return replica.config().lastingMembers() < 2
+        && replica.node.parts.switchboard().level() >= Levels.FOURTH;
+  }
+
+  private boolean canReplay() {
+    return !replica.isCopying
+        && log.unreadIndex() == 0
+        && replica.state.appliedIndex() >= log.baseIndex();
   }
 
   private boolean hasCaughtUp() {

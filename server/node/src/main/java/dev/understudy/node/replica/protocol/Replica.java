@@ -67,6 +67,9 @@ public final class Replica extends Warmable {
   private boolean member;
   private boolean complete;
 
+  /** Whether it was needed as a member while far behind with applying, and still is as far. */
+  boolean owesReplay;
+
   public Replica(ReplicaHost node, Config config) {
     this.node = node;
     this.partition = config.partition();
@@ -508,6 +511,11 @@ public final class Replica extends Warmable {
   /** Whether the configuration counts on this replica for the whole state. */
   boolean isComplete() {
     return complete;
+  }
+
+  /** Whether its entries are applied only in the time that other partitions' writes leave. */
+  boolean appliesAtLeisure() {
+    return !complete || (owesReplay && primary() == null);
   }
 
   public boolean isReplaying() {
