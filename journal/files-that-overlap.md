@@ -8,7 +8,7 @@ A file that continues or mends a known one is recognized exactly, by sums of its
 | More samples, and a lower share | Some KB | Small overlaps, by chance | Another threshold |
 | A hash of every line in partition 0 | 10 MB, read by every later command | Nothing | 10 GB for a billion lines |
 | A hash of every line in its key's partition | A second row for each write, for good | Nothing | A third pass, with a read for each line. It would also outlast erasures for every line |
-| **The first, the last and up to 8,192 at even steps. Any match refuses** | 80 KB | A piece from the middle with under a 4,096th of the lines | Chosen |
+| **The first, the last and up to 8,192 at even steps. Any match refuses** | 80 KB | A piece from the middle with under a 4,096th of the lines, [among other lines](bugs/short-piece-is-imported-twice.md) | Chosen |
 
 Even steps give a guarantee where random samples give a chance: every run of a step's length has a fingerprint. The usual mistakes are a cut copy, a joined file and two dumps that overlap at their ends, and each has a first or a last line.
 

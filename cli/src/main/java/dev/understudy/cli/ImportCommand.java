@@ -32,6 +32,13 @@ final class ImportCommand extends BackupCommands.OnPartitions {
   private boolean areNew;
 
   @Option(
+      names = "--other-than",
+      split = ",",
+      paramLabel = "IMPORT",
+      description = "The files have no lines of these imports, whose notes were lost.")
+  private List<String> otherThan = new ArrayList<>();
+
+  @Option(
       names = "--retry-failed",
       description = "Run the calls that have failed again, though nothing was mended.")
   private boolean retries;
@@ -49,7 +56,7 @@ final class ImportCommand extends BackupCommands.OnPartitions {
   @Override
   public Integer call() throws IOException {
     try (Partitions partitions = connect()) {
-      Import.Wishes wishes = new Import.Wishes(startsOver, areNew, retries);
+      Import.Wishes wishes = new Import.Wishes(startsOver, areNew, retries, otherThan);
       Import writes = new Import(partitions, files, wishes);
       if (!onlyChecks) {
         while (!writes.tryBegin()) {

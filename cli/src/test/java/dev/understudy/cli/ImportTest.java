@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -85,7 +86,7 @@ class ImportTest {
       }
       """;
 
-  private static final Import.Wishes NO_WISHES = new Import.Wishes(false, false, false);
+  private static final Import.Wishes NO_WISHES = new Import.Wishes(false, false, false, List.of());
 
   @TempDir private Path scratch;
   private OneNode cluster;
@@ -286,9 +287,22 @@ class ImportTest {
     }
     Path mended = file("mended", append(user, "1"), append(user, "2"));
     cluster.run("import", mended).refuses(2, "whose note was lost");
+    cluster.run("import", "--as-new", mended).refuses(2, "whose note was lost");
+    Path other = file("other", append(user, "other"));
+    String lost;
+    try (Partitions partitions = operator()) {
+      lost =
+          assertThrows(
+                  IllegalArgumentException.class,
+                  () -> new Import(partitions, List.of(other), NO_WISHES))
+              .getMessage()
+              .replaceAll(".*--other-than (\\w+).*", "$1");
+    }
+    cluster.run("import", "--other-than", "0", other).refuses(2, "whose note was lost");
+    cluster.run("import", "--other-than", lost, other).exits(0);
     cluster.run("import", path).exits(1);
     cluster.run("import", mended).exits(0);
-    assertEquals(List.of("2", "1"), cluster.inbox(user));
+    assertEquals(List.of("2", "other", "1"), cluster.inbox(user));
   }
 
   @Test

@@ -63,8 +63,10 @@ public final class Import {
    * @param startsOver that all earlier imports are to be disregarded
    * @param areNew that lines are new writes, though other files had the same
    * @param retries that the calls which have failed are to run again
+   * @param otherThan the names of imports whose notes are lost, and which had none of these lines
    */
-  public record Wishes(boolean startsOver, boolean areNew, boolean retries) {}
+  public record Wishes(
+      boolean startsOver, boolean areNew, boolean retries, List<String> otherThan) {}
 
   /** Reads the files, names their bad lines, and writes nothing. */
   public Import(Partitions partitions, List<Path> paths, Wishes wishes) throws IOException {
@@ -96,8 +98,8 @@ public final class Import {
         throw refused(file, refusal.getMessage());
       }
     }
-    if (!wishes.startsOver && !wishes.areNew) {
-      requireNoForgottenImport();
+    if (!wishes.startsOver) {
+      requireNoForgottenImport(wishes.otherThan);
     }
   }
 
@@ -133,8 +135,9 @@ public final class Import {
   /**
    * The ledger's partition may have lost a note to a recovery or a restore, while others still have
    * that part's lines. They would know it again by its name, but not a file that was changed since.
+   * The waiver names each such part, so that a command which is repeated waives no later loss.
    */
-  private void requireNoForgottenImport() {
+  private void requireNoForgottenImport(List<String> waived) {
     if (files.stream().allMatch(each -> each.plan.newParts().isEmpty())) {
       return;
     }
@@ -150,14 +153,16 @@ public final class Import {
       // Another command may have begun meanwhile.
       forgotten.removeAll(readLedger().jobs());
     }
+    List<String> names = forgotten.stream().map(Long::toHexString).sorted().toList();
     for (Surveyed each : files) {
-      if (!forgotten.isEmpty()
+      if (!waived.containsAll(names)
           && !each.plan.newParts().stream().map(Part::job).allMatch(begun::contains)) {
         throw refused(
             each.file,
             "the cluster has lines of an import whose note was lost, so they may be this file's."
                 + " First import that file again, exactly as it was then. If these are other"
-                + " writes, use --as-new");
+                + " writes, use --other-than "
+                + String.join(",", names));
       }
     }
   }

@@ -21,6 +21,11 @@ final class Fingerprints {
 
   private record Print(long place, long content) {}
 
+  /** Among so many lines, every run of this length has a fingerprint. */
+  static long longestStep(long lines) {
+    return Math.max(1, 2 * Long.highestOneBit(Math.max(0, lines - 1) / MOST));
+  }
+
   /** The place counts a file's valid lines, and rises. */
   void add(long place, long content) {
     add(new Print(place, content));

@@ -42,6 +42,11 @@ public record Part(
     return spans.get(spans.size() - 1).to - 1;
   }
 
+  /** How many lines it has, with blank ones. */
+  long length() {
+    return spans.stream().mapToLong(span -> span.to - span.from).sum();
+  }
+
   /** The name under which partitions note its progress. */
   public long job() {
     return Line.mix(Line.mix(file, number), digest);

@@ -140,6 +140,9 @@ public final class Survey {
     List<Part> parts = new ArrayList<>(reading.known);
     if (!reading.rest.isEmpty()) {
       requireNoOverlap(reading);
+      if (reading.known.isEmpty() && !occasion.isDeclaredNew) {
+        requireLongEnough();
+      }
     }
     for (int from = 0; from < reading.rest.size(); from += MOST_SPANS) {
       Part added =
@@ -260,6 +263,18 @@ public final class Survey {
       throw new IllegalArgumentException(
           "an earlier file had its line %d, and at least %,d of its lines in all. %s"
               .formatted(repeated.first(), repeated.size(), hasMostOfOne ? CHANGED : ALIKE));
+    }
+  }
+
+  /** A shorter file could be a piece that lies between two fingerprints. */
+  private void requireLongEnough() {
+    long longest =
+        ledger.files().stream().flatMap(List::stream).mapToLong(Part::length).max().orElse(0);
+    if (tally.total().lines() < Fingerprints.longestStep(longest)) {
+      throw new IllegalArgumentException(
+          ("it is too short to be compared with an earlier file of %,d lines."
+                  + " If it is no piece of that, use --as-new")
+              .formatted(longest));
     }
   }
 

@@ -142,22 +142,37 @@ class SurveyTest {
   }
 
   @Test
+  void norDoesAShortPieceFromItsMiddle() {
+    assertEquals(List.of(), repeatedPieces(List.of()), "lines that ran twice");
+    isDeclaredNew = true;
+    assertEquals("new", run("new"));
+  }
+
+  @Test
   @ExpectedToFail(
       value = "only some lines of a large file are noted",
       with = "^lines that ran twice")
-  void norDoesAShortPieceFromItsMiddle() {
+  void norDoesOneAmongNewLines() {
+    List<String> added = IntStream.range(0, 100).mapToObj(at -> "new" + at).toList();
+    assertEquals(List.of(), repeatedPieces(added), "lines that ran twice");
+  }
+
+  /** Imports a large file, and then pieces of it, each with those lines behind it. */
+  private List<String> repeatedPieces(List<String> added) {
     int lines = 20 * Fingerprints.MOST + 7;
     List<String> file = IntStream.range(0, lines).mapToObj(at -> "" + at).toList();
     assertEquals(lines, run(file, false, lines).size());
     List<String> repeated = new ArrayList<>();
     for (int from = 1000; from < 1009; from += 3) {
       try {
-        repeated.addAll(run(file.subList(from, from + 3), false, 3));
+        List<String> piece = new ArrayList<>(file.subList(from, from + 3));
+        piece.addAll(added);
+        repeated.addAll(run(piece, false, 3));
       } catch (IllegalArgumentException refused) {
         // That is as good as running nothing.
       }
     }
-    assertEquals(List.of(), repeated, "lines that ran twice");
+    return repeated;
   }
 
   @Test
