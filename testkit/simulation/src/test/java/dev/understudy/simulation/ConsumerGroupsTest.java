@@ -2,6 +2,7 @@ package dev.understudy.simulation;
 
 import static dev.understudy.simulation.TestConsumer.GROUP;
 import static java.time.Duration.ofMillis;
+import static java.util.stream.Collectors.groupingBy;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -20,8 +21,11 @@ import dev.understudy.service.consumers.GroupCommand;
 import dev.understudy.service.consumers.GroupCommand.Start;
 import dev.understudy.service.consumers.GroupSettings;
 import dev.understudy.service.consumers.SetAsideEvent;
+import dev.understudy.service.erasure.Fences;
 import dev.understudy.simulation.TestConsumer.Got;
+import dev.understudy.state.machine.EraseKey;
 import dev.understudy.state.machine.ManageGroup;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -199,6 +203,52 @@ class ConsumerGroupsTest {
     tellEach(20, "x".repeat(200_000));
     List<Taken> batch = takeOnce(newReader(Kind.POLLER));
     assertEquals(5, batch.size());
+  }
+
+  @Test
+  void whatDidNotFitIntoABatchIsNotHandedOutAfterItsErasure() {
+    begin(Herald.Lasting.class, 3, GroupSettings.DEFAULTS);
+    tellEach(20, "x".repeat(200_000));
+    GroupReader reader = newReader(Kind.POLLER);
+    acknowledge(takeOnce(reader));
+
+    for (int i = 0; i < 20; i++) {
+      String key = "k" + i;
+      rig.operate(Partitioning.partitionOf(key, 3), new EraseKey(key, 0), true);
+    }
+    rig.world.runFor(Duration.ofMillis(Fences.ANSWER_MILLIS));
+
+    assertEquals(List.of(), takeOnce(reader).stream().map(each -> each.event.key()).toList());
+  }
+
+  @Test
+  void aSlowReaderStillGetsEachEventOnceAndInOrder() {
+    begin(Herald.Lasting.class, 3, GroupSettings.DEFAULTS);
+    // Each node gives three events of one key, and a batch has room for four.
+    IntStream.range(0, 20)
+        .mapToObj(at -> "k" + at)
+        .collect(groupingBy(key -> Partitioning.partitionOf(key, 3)))
+        .values()
+        .stream()
+        .flatMap(keys -> Collections.nCopies(4, keys.get(0)).stream())
+        .forEach(key -> assertEquals(1, rig.call("tell", key, "x".repeat(250_000), 1)));
+    GroupReader reader = newReader(Kind.POLLER);
+    List<Taken> all = new ArrayList<>();
+    for (int turn = 0; turn < 10; turn++) {
+      List<Taken> batch = takeOnce(reader);
+      reader.stopWaiting();
+      rig.run(1);
+      // Some of its keys are still open when it reads on.
+      acknowledge(all);
+      all.addAll(batch);
+    }
+
+    assertEquals(12, all.size());
+    for (var ofKey : all.stream().collect(groupingBy(each -> each.event.key())).values()) {
+      for (int i = 1; i < ofKey.size(); i++) {
+        assertTrue(ofKey.get(i).event.cursor().isAfter(ofKey.get(i - 1).event.cursor()));
+      }
+    }
   }
 
   @Test

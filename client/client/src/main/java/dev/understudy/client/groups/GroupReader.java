@@ -6,9 +6,11 @@ import dev.understudy.service.consumers.ConsumerMessage.Loss;
 import dev.understudy.service.consumers.EventId;
 import dev.understudy.service.consumers.GroupSettings;
 import dev.understudy.service.consumers.SetAsideEvent;
+import dev.understudy.service.erasure.Fences;
 import dev.understudy.service.events.StoredEvent;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -38,6 +40,12 @@ public final class GroupReader {
   private static final long LONGEST_LOOK_NANOS = 2_000_000_000;
   private static final long RETRY_NANOS = 1_000_000_000;
 
+  /**
+   * No node tells it of an erasure, whose answer waits twice as long. So it takes events anew that
+   * it has held for so long.
+   */
+  private static final long STALE_NANOS = Fences.ANSWER_MILLIS / 2 * 1_000_000;
+
   final String group;
 
   private final Groups all;
@@ -58,6 +66,7 @@ public final class GroupReader {
   private long joinedNanos;
   private boolean hasLooked;
   private boolean isRepairing;
+  private boolean isGivingBack;
   private boolean isStepDue;
 
   /** An event that this consumer holds. */
@@ -70,11 +79,13 @@ public final class GroupReader {
     public final boolean isSuspect;
 
     private final GroupLink link;
+    private final long cameNanos;
 
     /** The next of its key in its batch. */
     private @Nullable Taken later;
 
-    private Taken(ConsumerMessage.Delivery delivery, GroupLink link) {
+    private Taken(ConsumerMessage.Delivery delivery, GroupLink link, long cameNanos) {
+      this.cameNanos = cameNanos;
       event = delivery.event();
       id = EventId.of(event);
       attempt = delivery.attempt();
@@ -210,9 +221,15 @@ public final class GroupReader {
    * this consumer's end counts against no such event. No receiver may be waiting.
    */
   public void holdNothingElse(Runnable then) {
-    giveBackHeld();
+    giveBackAll(all.links.values(), then);
+  }
+
+  /** Also what is on its way from those nodes, and from those whose events it holds. */
+  private void giveBackAll(Collection<GroupLink> nodes, Runnable then) {
     Map<GroupLink, List<EventId>> none = new LinkedHashMap<>();
-    all.links.values().forEach(link -> none.put(link, List.of()));
+    nodes.forEach(link -> none.put(link, List.of()));
+    held.forEach(each -> none.put(each.link, List.of()));
+    giveBackHeld();
     all.acknowledge(
         group,
         none,
@@ -220,7 +237,7 @@ public final class GroupReader {
           if (held.isEmpty()) {
             then.run();
           } else {
-            holdNothingElse(then);
+            giveBackAll(nodes, then);
           }
         });
   }
@@ -269,7 +286,7 @@ public final class GroupReader {
   private void onGiven(GroupLink from, ConsumerMessage.Given given) {
     asked.remove(from);
     for (ConsumerMessage.Delivery delivery : given.deliveries()) {
-      held.add(new Taken(delivery, from));
+      held.add(new Taken(delivery, from, all.env.nanos()));
       heldBytes += delivery.event().weightBytes();
       all.onGave(from, held.getLast().id);
     }
@@ -310,7 +327,7 @@ public final class GroupReader {
 
   private void step() {
     Wait waiting = wait;
-    if (waiting == null || (ending == null && !asked.isEmpty())) {
+    if (waiting == null || (ending == null && (isGivingBack || !asked.isEmpty()))) {
       return;
     } else if (ending != null) {
       wait = null;
@@ -318,6 +335,14 @@ public final class GroupReader {
     } else if (!losses.isEmpty()) {
       wait = null;
       tellLosses(waiting.receiver);
+    } else if (!held.isEmpty() && all.env.nanos() - held.element().cameNanos > STALE_NANOS) {
+      isGivingBack = true;
+      giveBackAll(
+          List.of(),
+          () -> {
+            isGivingBack = false;
+            stepSoon();
+          });
     } else if (held.size() >= waiting.most
         || heldBytes >= MOST_BATCH_BYTES
         || (!held.isEmpty() && (hasLooked || held.getLast().goesAlone()))) {

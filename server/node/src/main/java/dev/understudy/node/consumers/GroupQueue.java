@@ -166,7 +166,7 @@ final class GroupQueue {
   void reject(Member member, EventId id, @Nullable String failure) {
     find(id).stream()
         .filter(event -> event.backlog.isHeldBy(member))
-        .forEach(event -> event.backlog.release(failure, false));
+        .forEach(event -> event.backlog.takeBack(event.cursor, failure));
   }
 
   void setBusy(KeyBacklog backlog, boolean isBusy) {

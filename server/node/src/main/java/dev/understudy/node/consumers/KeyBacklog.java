@@ -229,6 +229,18 @@ final class KeyBacklog {
     return holder == member;
   }
 
+  /** Its consumer keeps the events before one that it has not tried. */
+  void takeBack(Cursor event, @Nullable String reason) {
+    if (reason != null || event.equals(unacknowledged.firstKey())) {
+      release(reason, false);
+    } else if (!event.isAfter(heldThrough)) {
+      evict();
+      heldThrough = GroupPosition.before(event);
+      unreadAfter = heldThrough;
+      update();
+    }
+  }
+
   /** Takes its events back from their consumer, with the reason if the first has failed there. */
   void release(@Nullable String reason, boolean isConsumerGone) {
     holder = null;
