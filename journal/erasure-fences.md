@@ -38,6 +38,8 @@ A fence is never more than a skew ahead when it is set, so one that is two skews
 
 A partition that takes no write before the time has caught up never sees the step. Telling it would take a write in every partition at each step.
 
+Nor would that make erasure exact. Let a key be erased at time T, and the time then step back and come to T again. A write arrives whose id is dated just before T, and which the partition has never seen. It is either fresh, or was delayed since before the erasure, and a UUID has the same bytes in both cases. So any rule drops a fresh write or lets an old one pass. The two marked tests of `ErasureTest` are the two sides of that, and curing one widens the other. Only an id that names the step behind which it was made could tell them apart, and callers make their UUIDs themselves.
+
 ## Costs
 
-A write pays two comparisons instead of one. A retry reads the partition's row once for each instance. An erased key's row is about 20 bytes longer, and a renewed write 8. The rows only gain last fields, so a node of 0.7 reads them. As a primary it holds no answer, and drops ordered writes for a second.
+A write pays two comparisons instead of one. A retry reads the partition's row once for each instance. An erased key's row is about 20 bytes longer, and a renewed write 8. A primary of 0.7 holds no answer, so this fence [waits for level 4](bugs/erasure-in-a-roll-is-answered-early.md).

@@ -32,6 +32,7 @@ import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Condition;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.wire.Hello;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
 import dev.understudy.service.call.DroppedResults;
@@ -444,9 +445,14 @@ class ErasureTest {
     assertEquals(8, rowsOf("ann").size());
   }
 
-  @Test
-  void oneCallersIdsOfOneMillisecondKeepTheirOrder() {
-    begin(InTables.class, false);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneCallersIdsOfOneMillisecondKeepTheirOrder(boolean isAtLevelThree) {
+    if (isAtLevelThree) {
+      beginAtLevelThree();
+    } else {
+      begin(InTables.class, false);
+    }
     List<RequestId> ids = List.of(rig.newId(), rig.newId(), rig.newId());
     rig.await(rig.send(ids.get(1), "forget", "ann", "last words", ""));
 
@@ -500,6 +506,30 @@ class ErasureTest {
     rig.await(rig.send(other, erasing, "forget", new Object[] {"ann", "last words", ""}));
 
     assertEquals(1, rig.await(rig.send(idOfClock(-990), "note", "ann", "fresh", 1)));
+  }
+
+  /** A primary of release 0.7 would enforce a fence that lies ahead, and answer at once. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void belowLevelFourNoFenceLiesAhead(boolean isOperator) {
+    beginAtLevelThree();
+    RequestId delayed = rig.newId();
+    rig.run(1);
+    if (isOperator) {
+      assertTrue(tryErase("ann"));
+    } else {
+      var unused = rig.send("forget", "ann", "last words", "");
+    }
+    rig.world.runFor(Duration.ofMillis(50));
+
+    assertEquals(1, rig.await(rig.send(idOfClock(0), "note", "ann", "fresh", 1)));
+    assertErased(rig.await(rig.send(delayed, "note", "ann", "secret", 1)));
+  }
+
+  private void beginAtLevelThree() {
+    service = Services.bind(InTables.class);
+    rig = HeapRig.atLevel(service, Levels.THIRD);
+    started = rig;
   }
 
   @Test

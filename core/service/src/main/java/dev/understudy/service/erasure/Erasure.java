@@ -36,6 +36,10 @@ public record Erasure(
     }
   }
 
+  /** The row below level 4. */
+  private record Brief(long count, long millis, long client, long sequence) {}
+
+  private static final Codec<Brief> BRIEF_CODEC = Records.growing(Brief.class);
   private static final Erasure NEVER = new Erasure(0, Long.MIN_VALUE, 0, 0, 0, 0, 0, null);
   private static final Codec<Erasure> CODEC = Records.growing(Erasure.class);
 
@@ -57,6 +61,11 @@ public record Erasure(
         nextSequence,
         setbacksSeen,
         byLine);
+  }
+
+  /** Whether its caller has made that write before it, in the very millisecond of its fence. */
+  public boolean isJustAfter(Write write) {
+    return write.madeMillis() == millis && write.client() == client && write.sequence() < sequence;
   }
 
   /** Whether its caller has ordered that write behind it, which takes no clock to tell. */
@@ -83,6 +92,11 @@ public record Erasure(
 
   public void saveIn(SystemRows store, byte[] key) {
     store.system(Fences.GROUP).put(rowOf(key), CODEC.toBytes(this));
+  }
+
+  void saveBrieflyIn(SystemRows store, byte[] key) {
+    Brief brief = new Brief(count, millis, client, sequence);
+    store.system(Fences.GROUP).put(rowOf(key), BRIEF_CODEC.toBytes(brief));
   }
 
   private static byte[] rowOf(byte[] key) {

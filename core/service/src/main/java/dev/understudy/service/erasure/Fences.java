@@ -1,6 +1,7 @@
 package dev.understudy.service.erasure;
 
 import dev.understudy.protocol.Write;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.rows.SystemGroups;
 import dev.understudy.service.rows.SystemRows;
 import java.nio.ByteBuffer;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * <p>An erasure's <i>fence</i> lies a whole allowed skew after it has run, so every earlier write
  * has an earlier date. Its answer waits for another skew, so every write after that has a later
  * one. See journal/erasure-fences.md.
+ *
+ * <p>Below level 4 the next primary may hold no answer, so the fence lies at the erasing write's
+ * own date, and the rows have only what release 0.7 knows.
  *
  * @param latestMillis the latest fence that was ever set, which spares most writes the look-up
  * @param standingMillis the same, as steps back of the time have lowered it
@@ -43,16 +47,20 @@ public record Fences(long latestMillis, long standingMillis, List<Long> ceilings
     }
     LongBuffer longs = ByteBuffer.wrap(row).asLongBuffer();
     long latest = longs.get();
-    // A node of release 0.7 writes only the first.
+    // There is only the first until the time has stepped back.
     long standing = longs.hasRemaining() ? longs.get() : latest;
     return new Fences(
         latest, standing, Stream.generate(longs::get).limit(longs.remaining()).toList());
   }
 
   public void saveIn(SystemRows store) {
-    ByteBuffer row = ByteBuffer.allocate((2 + ceilings.size()) * Long.BYTES);
-    row.putLong(latestMillis).putLong(standingMillis);
-    ceilings.forEach(row::putLong);
+    ByteBuffer row =
+        ByteBuffer.allocate((ceilings.isEmpty() ? 1 : 2 + ceilings.size()) * Long.BYTES);
+    row.putLong(latestMillis);
+    if (!ceilings.isEmpty()) {
+      row.putLong(standingMillis);
+      ceilings.forEach(row::putLong);
+    }
     store.system(GROUP).put(ROW, row.array());
   }
 
@@ -71,16 +79,25 @@ public record Fences(long latestMillis, long standingMillis, List<Long> ceilings
       byte[] key,
       @Nullable Write by,
       Erasure.@Nullable Line line,
-      long wallMillis) {
-    Fences before = in(store).at(wallMillis);
+      long wallMillis,
+      int level) {
+    Fences stored = in(store);
+    Fences before = stored.at(wallMillis);
     Erasure last = Erasure.of(store, key);
-    long millis = Math.max(before.fenceOf(last), wallMillis + SKEW_MILLIS + 1);
-    last.next(millis, by, line, before.ceilings.size()).saveIn(store, key);
-    new Fences(
-            Math.max(before.latestMillis, millis),
-            Math.max(before.standingMillis, millis),
-            before.ceilings)
-        .saveIn(store);
+    if (level >= Levels.FOURTH) {
+      long millis = Math.max(before.fenceOf(last), wallMillis + SKEW_MILLIS + 1);
+      last.next(millis, by, line, before.ceilings.size()).saveIn(store, key);
+      before.with(millis).saveIn(store);
+    } else {
+      long ownMillis = by == null ? wallMillis : Math.min(by.madeMillis(), wallMillis);
+      long millis = Math.max(before.fenceOf(last), ownMillis);
+      last.next(millis, by, null, 0).saveBrieflyIn(store, key);
+      stored.with(millis).saveIn(store);
+    }
+  }
+
+  private Fences with(long millis) {
+    return new Fences(Math.max(latestMillis, millis), Math.max(standingMillis, millis), ceilings);
   }
 
   /** Whether they must be lowered, or their keys would drop fresh writes until the time is back. */

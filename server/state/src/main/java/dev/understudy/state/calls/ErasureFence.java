@@ -2,6 +2,7 @@ package dev.understudy.state.calls;
 
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Write;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.Service;
 import dev.understudy.service.call.DroppedResults;
 import dev.understudy.service.encoding.ScopedName;
@@ -56,7 +57,7 @@ final class ErasureFence {
   }
 
   /** Whether a caller's write may run. If so, this changes rows, which must be kept. */
-  boolean tryPass() {
+  boolean tryPass(int level) {
     Write write = request.write();
     Effect logged = request.entry().effect();
     if (logged != null) {
@@ -66,6 +67,8 @@ final class ErasureFence {
     if (!namesThatBar(write.madeMillis()).stream()
         .allMatch(name -> Erasure.of(store, name).isFollowedBy(write))) {
       return false;
+    } else if (level < Levels.FOURTH) {
+      return names.stream().noneMatch(name -> Erasure.of(store, name).isJustAfter(write));
     }
     noteAsFollower(write);
     if (fences.areAheadOf(wallMillis)) {

@@ -155,7 +155,7 @@ final class Instance {
 
   private boolean passesErasures(Request request) {
     boolean haveToFall = fences(store).areAheadOf(request.entry().wallMillis());
-    if (!haveToFall && request.write().madeMillis() >= fences(store).latestMillis()) {
+    if (!haveToFall && request.write().madeMillis() > fences(store).latestMillis()) {
       return true;
     }
     ErasureFence fence = fenceOf(request, store);
@@ -163,7 +163,7 @@ final class Instance {
       fences = null;
     }
     store.setWritable(true);
-    boolean passes = fence.tryPass();
+    boolean passes = fence.tryPass(shared.host.events().level());
     store.setWritable(false);
     return passes;
   }
@@ -346,7 +346,8 @@ final class Instance {
           schema().addedServices().stream().noneMatch(shared.host.events()::isEnabled);
       byte[] noted = isAlone ? key() : ErasureFence.nameOf(name, key());
       Write by = request.handler() == null ? request.write() : null;
-      Fences.raise(store, noted, by, request.line(), request.entry().wallMillis());
+      int level = shared.host.events().level();
+      Fences.raise(store, noted, by, request.line(), request.entry().wallMillis(), level);
       fences = null;
       call().hasErased = true;
     }

@@ -183,7 +183,12 @@ interface SystemHandler {
           (by, machine, request) -> {
             Schema schema = by.instance(machine).schema();
             Effect effect =
-                SystemRowChange.of(by, machine, rows -> erase.runOn(rows, schema, request.entry()));
+                SystemRowChange.of(
+                    by,
+                    machine,
+                    rows ->
+                        erase.runOn(
+                            rows, schema, request.entry(), by.shared.host.events().level()));
             // Its fields may hold what has gone.
             by.forgetInstance();
             return effect;

@@ -19,14 +19,14 @@ public record EraseKey(String key, long erasures) implements SystemCommand {
   /** A key with more timers and tables than fit in this takes several commands. */
   private static final int ENOUGH_BYTES = 4 << 20;
 
-  public byte[] runOn(SystemRows store, Schema schema, Entry entry) {
+  public byte[] runOn(SystemRows store, Schema schema, Entry entry, int level) {
     byte[] utf8 = key.getBytes(StandardCharsets.UTF_8);
     KeyRows owned = new KeyRows(store, schema, key);
     if (Erasure.of(store, utf8).count() != erasures || owned.objection() != null) {
       return new byte[0];
     }
     boolean isDone = owned.erase(ENOUGH_BYTES);
-    Fences.raise(store, utf8, null, null, entry.wallMillis());
+    Fences.raise(store, utf8, null, null, entry.wallMillis(), level);
     return new byte[isDone ? 1 : 0];
   }
 
