@@ -366,6 +366,26 @@ class LogKeeperTest {
     }
   }
 
+  /** Each pause adds more to the log than a try can fetch. */
+  @Test
+  void triesThatComeNoNearerBecomeRare() {
+    try (Story story = new Story(1, "fleet.network_mbit", 20)) {
+      returnToALongLog(story, 135);
+      long begun = story.world.nanos();
+      long slow = 0;
+      while (story.world.nanos() - begun < ofSeconds(75).toNanos() && slow < 3) {
+        long sent = story.world.nanos();
+        story.client.append("x".repeat(20_000));
+        slow += story.world.nanos() - sent > ofSeconds(5).toNanos() ? 1 : 0;
+        story.run(ofMillis(20));
+      }
+      assertEquals(2, slow, "tries");
+
+      story.run(ofSeconds(180));
+      assertFalse(story.config().hasLogKeeper());
+    }
+  }
+
   @Test
   void oneThatLosesTheManagersWhileItFetchesGivesThePartitionBack() {
     try (Story story = new Story(1, "fleet.network_mbit", 20)) {

@@ -204,7 +204,7 @@ public sealed interface ReportMessage {
    * @param olderReadersLevel that of a standby or an archive with an older build, or 0
    * @param machine as in {@link Register}, which a manager of an earlier build may have taken
    * @param partlyKept partitions of which a log keeper lacks what those before it have logged
-   * @param fetching partitions whose takeover here has just been given entries
+   * @param fetching the takeovers here that have just been given entries
    */
   record Report(
       long sequence,
@@ -235,8 +235,11 @@ public sealed interface ReportMessage {
       @Nullable NodeFigures figures,
       MachineSigns machine,
       List<Integer> partlyKept,
-      List<Integer> fetching)
+      List<Fetching> fetching)
       implements ReportMessage {}
+
+  /** A takeover that still lacks so many entries. */
+  record Fetching(int partition, long entries) {}
 
   /** The report's damage is committed. The managers' ids stand in the node field. */
   record Reported(

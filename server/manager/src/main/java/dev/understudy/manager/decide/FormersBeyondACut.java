@@ -5,8 +5,11 @@ import dev.understudy.manager.health.Surveys;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.protocol.report.ReportMessage.Fetching;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves a partition from a primary that reaches only a log keeper to a former that reaches a second
@@ -24,6 +27,11 @@ final class FormersBeyondACut {
   /** The last node serves for about this long between two tries. */
   private static final long PAUSE_NANOS = 5_000_000_000L;
 
+  /** So long it serves after a try that came no nearer, and twice as long after the next such. */
+  private static final long REST_NANOS = 120_000_000_000L;
+
+  private static final int MOST_DOUBLINGS = 2;
+
   private final PartitionFacts facts;
 
   /**
@@ -34,11 +42,29 @@ final class FormersBeyondACut {
 
   private static final class Try {
     private final long limitNanos;
-    private long neededUntilNanos;
+    private final int rests;
 
-    Try(long nowNanos) {
+    /** What the try before it lacked at its end, unless a rest has added to that. */
+    private final long entriesToBeat;
+
+    private long neededUntilNanos;
+    private long lackedEntries;
+
+    Try(long nowNanos, @Nullable Try last) {
       limitNanos = nowNanos + LONGEST_TRY_NANOS;
       neededUntilNanos = nowNanos + TRY_NANOS;
+      rests = last == null ? 0 : last.rests + (last.isFutile() ? 1 : 0);
+      entriesToBeat = last == null || last.isFutile() ? Long.MAX_VALUE : last.lackedEntries;
+    }
+
+    /** Whether the writes of a pause have made up for all that it fetched. */
+    boolean isFutile() {
+      return isCutShort() && lackedEntries >= entriesToBeat;
+    }
+
+    long nextNanos() {
+      return endNanos()
+          + (isFutile() ? REST_NANOS << Math.min(rests, MOST_DOUBLINGS) : PAUSE_NANOS);
     }
 
     long endNanos() {
@@ -63,8 +89,11 @@ final class FormersBeyondACut {
       return false;
     }
     ReportMessage.Report report = facts.view(draft.primary()).report();
-    if (report != null && report.fetching().contains(draft.partition)) {
-      current.neededUntilNanos = now + TRY_NANOS;
+    for (Fetching each : report == null ? List.<Fetching>of() : report.fetching()) {
+      if (each.partition() == draft.partition) {
+        current.neededUntilNanos = now + TRY_NANOS;
+        current.lackedEntries = each.entries();
+      }
     }
     facts.agenda.reviewAt(draft.partition, Math.min(current.endNanos(), now + LOOK_NANOS));
     return true;
@@ -82,11 +111,7 @@ final class FormersBeyondACut {
     } else if (draft.hasNewTerm() || !StandIns.isNeeded(draft) || !draft.dismissed.isEmpty()) {
       return;
     }
-    long dueNanos =
-        triesOf(draft).values().stream()
-            .mapToLong(each -> each.endNanos() + PAUSE_NANOS)
-            .max()
-            .orElse(0);
+    long dueNanos = triesOf(draft).values().stream().mapToLong(Try::nextNanos).max().orElse(0);
     if (!facts.hasPassed(dueNanos, draft)) {
       return;
     }
@@ -96,7 +121,7 @@ final class FormersBeyondACut {
         facts.agenda.reached("manager: a former beyond a cut is tried");
         tried
             .computeIfAbsent(draft.partition, absent -> new HashMap<>())
-            .put(former.life(), new Try(facts.agenda.now()));
+            .compute(former.life(), (life, last) -> new Try(facts.agenda.now(), last));
         draft.appoint(former.life(), false);
         return;
       }

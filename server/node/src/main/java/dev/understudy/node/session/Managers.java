@@ -240,7 +240,7 @@ public interface Managers {
    * @param requests requests taken since it started
    * @param busiest the partitions that took most requests since the last call
    * @param diverged partitions whose committed log here conflicts with the primary's
-   * @param fetching partitions whose takeover has just been given entries
+   * @param fetching the takeovers that have just been given entries
    */
   record Vitals(
       boolean diskStopped,
@@ -250,7 +250,7 @@ public interface Managers {
       List<PartitionLoad> busiest,
       List<Integer> diverged,
       List<StoppedReplica> stopped,
-      List<Integer> fetching) {
+      List<ReportMessage.Fetching> fetching) {
     public Vitals naming(List<KeyLoad> hotKeys, IntUnaryOperator numberOf) {
       List<PartitionLoad> named =
           busiest.stream().map(load -> load.naming(hotKeys, numberOf)).toList();

@@ -20,6 +20,7 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Proposal.Kind;
 import dev.understudy.protocol.Standing;
+import dev.understudy.protocol.report.ReportMessage.Fetching;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.state.Stop;
 import java.util.Collections;
@@ -148,9 +149,9 @@ public final class Primary implements ReplicaRole {
     return phase == Phase.FENCING && replica.standing() != Standing.SURE;
   }
 
-  /** Whether its takeover has just been given entries. */
-  boolean isFetching() {
-    return phase == Phase.FENCING && takeover != null && takeover.hasJustFetched();
+  /** Null unless its takeover has just been given entries. */
+  @Nullable Fetching fetching() {
+    return phase == Phase.FENCING && takeover != null ? takeover.fetching() : null;
   }
 
   public boolean isServing() {

@@ -9,6 +9,7 @@ import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.LogSummary;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Standing;
+import dev.understudy.protocol.report.ReportMessage.Fetching;
 import dev.understudy.protocol.wire.Encoder;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +31,7 @@ final class Takeover {
   private final boolean yields;
   private @Nullable Fetch fetch;
   private long fetchCountsUntilNanos;
+  private long lackedEntries;
 
   /** Since when it has lacked what nobody in reach can give, on the awake clock. */
   private long lackingSince = Long.MAX_VALUE;
@@ -263,11 +265,15 @@ final class Takeover {
     } else {
       entries.stream().filter(entry -> entry.index() <= through).forEach(log::append);
       fetchCountsUntilNanos = replica.node.parts.env().nanos() + LATELY_NANOS;
+      lackedEntries = through - log.lastIndex();
     }
   }
 
-  boolean hasJustFetched() {
-    return replica.node.parts.env().nanos() < fetchCountsUntilNanos;
+  /** Null unless it has just been given entries. */
+  @Nullable Fetching fetching() {
+    return replica.node.parts.env().nanos() < fetchCountsUntilNanos
+        ? new Fetching(replica.partition, lackedEntries)
+        : null;
   }
 
   /** A fetch ends with the attachment that carried it. */

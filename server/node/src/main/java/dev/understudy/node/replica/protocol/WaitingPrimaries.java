@@ -1,5 +1,6 @@
 package dev.understudy.node.replica.protocol;
 
+import dev.understudy.protocol.report.ReportMessage.Fetching;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.stream.Stream;
@@ -57,11 +58,8 @@ public final class WaitingPrimaries {
         .toList();
   }
 
-  /** The partitions whose takeovers are filling their logs. */
-  public List<Integer> fetching() {
-    return takingOver.stream()
-        .filter(Primary::isFetching)
-        .map(primary -> primary.replica.partition)
-        .toList();
+  /** The takeovers that are filling their logs. */
+  public List<Fetching> fetching() {
+    return takingOver.stream().flatMap(primary -> Stream.ofNullable(primary.fetching())).toList();
   }
 }
