@@ -4,7 +4,7 @@
 
 **Cause.** The classes were retired when the JVM's error left the call. Its lock had been free since the error passed it, and the waiting readers were quicker.
 
-**Fix.** The rewriter gives each `finally`, each `catch (Throwable)` and each synchronized method a handler that stores the error in one static field, which needs no stack. It then tries to name its own call as the suspect, and throws the error on. If nobody has, all running calls are suspects. A call that ends waits for the suspects, for up to 250 ms, and is sent back if they retire the classes or take longer.
+**Fix.** The rewriter gives each `finally`, each `catch (Throwable)` and each method but constructors a handler that stores the error in one static field, which needs no stack. It then tries to name its own call as the suspect, and throws the error on. If nobody has, all running calls are suspects. A call that ends waits for the suspects, for up to 250 ms, and is sent back if they retire the classes or take longer.
 
 My first version waited for all running calls, and cleared the mark only once they had all ended in time. A tester then stopped a node for good with one overflow beside overlapping calls of a second (`leads/one-overflow-sends-all-calls-back-beside-slow-ones`).
 
@@ -17,6 +17,8 @@ My first version waited for all running calls, and cleared the mark only once th
 
 **Cost.** Two ordered stores and a thread-local look-up for each call.
 
-**What is left.** A lock that the JDK takes for the service, as in `ConcurrentHashMap.compute`, is released without a mark. Classes in `lib/` are not rewritten. Of two errors at one moment, one without room to name its call can be missed.
+At first only synchronized methods had one, so a lock that the JDK takes, as in `ConcurrentHashMap.compute`, was released without a mark. A method reference can make any method the last frame inside such a lock. The handler adds 12 bytes to a method, and runs nothing unless the error comes.
+
+**What is left.** Classes in `lib/` are neither rewritten nor loaded anew, since the node's own loader has them and a JVM cannot reset a class. Two ways out were weighed, and not built. To load them again for the service would also duplicate the node's own libraries, whose native code loads only once, and nothing tells a user's jar there from those. To end the node at each overflow would let one bad call end all nodes in turn. A stack trace does not say whether `lib/` was involved, since it has only the deepest 1,024 frames. Of two errors at one moment, one without room to name its call can be missed.
 
 **Test.** `OverflowTest`.

@@ -252,7 +252,8 @@ public final class LeashedLoader extends URLClassLoader {
             return new Checks(
                 new OverflowMarks(
                     name.equals("<clinit>") ? new Initialiser(next, hasFrames) : next,
-                    (access & Opcodes.ACC_SYNCHRONIZED) != 0,
+                    // No handler may cover a constructor's call of its parent's.
+                    !name.startsWith("<"),
                     hasFrames));
           }
         },

@@ -13,8 +13,8 @@ import org.objectweb.asm.Type;
 
 /**
  * Has a method tell {@link Overflows} of the JVM's error before it can release a lock: at each
- * handler that takes anything, and as it leaves a synchronized method. It first stores the error,
- * which takes no stack. It needs expanded frames.
+ * handler that takes anything, and as it leaves, since it or its caller in the JDK may hold one. It
+ * first stores the error, which takes no stack. It needs expanded frames.
  */
 final class OverflowMarks extends MethodVisitor {
   /** They must be known to a loader beforehand, since a full stack has no room to load them. */
@@ -24,7 +24,7 @@ final class OverflowMarks extends MethodVisitor {
   private static final String THROWABLE = Type.getInternalName(Throwable.class);
   private static final String OVERFLOWS = Type.getInternalName(Overflows.class);
 
-  private final boolean isSynchronized;
+  private final boolean marksItsEnd;
   private final boolean hasFrames;
   private final Label start = new Label();
 
@@ -34,9 +34,9 @@ final class OverflowMarks extends MethodVisitor {
   private final Map<Label, Object[]> localsAt = new HashMap<>();
   private Label lastLabel = start;
 
-  OverflowMarks(MethodVisitor next, boolean isSynchronized, boolean hasFrames) {
+  OverflowMarks(MethodVisitor next, boolean marksItsEnd, boolean hasFrames) {
     super(Opcodes.ASM9, next);
-    this.isSynchronized = isSynchronized;
+    this.marksItsEnd = marksItsEnd;
     this.hasFrames = hasFrames;
   }
 
@@ -81,7 +81,7 @@ final class OverflowMarks extends MethodVisitor {
           addMark(mark, localsAt.get(handler));
           super.visitLabel(end);
         });
-    if (isSynchronized) {
+    if (marksItsEnd) {
       Label mark = new Label();
       super.visitTryCatchBlock(start, mark, mark, ERROR);
       addMark(mark, hasFrames ? new Object[0] : null);

@@ -96,7 +96,6 @@ public class OverflowTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the JDK's code is not rewritten", with = "but was: <999>")
   void norIfTheJdkHeldTheLock() throws IOException {
     try (HostedCode node = host()) {
       CompletableFuture<Object> moved = node.send(0, "move", "map");
