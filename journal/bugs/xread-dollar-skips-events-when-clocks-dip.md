@@ -8,6 +8,6 @@
 
 The alternative was to let `$` be the position at the partition's first answer, as `NOW` is. That needs no clock, and is linearizable. But it passes over all that is emitted during every failover, which the script, three stories and an earlier bug forbid. Refusing `$` after any slow answer would fail readers under plain load.
 
-**Cost.** For a minute after a step forward, `TIME` and such a `$` are early by that step, up to 3 s. `$` still rests on a time there: a dip of over 3 s in all, or one that only nodes of release 0.7 or since restarted ones have seen, is not covered. `NOW` has no such limit.
+**Cost.** For a minute after a step forward, `TIME` and such a `$` are early by that step, up to 3 s beyond the step back that it undoes. At first it was 3 s in all, and a dip of 7 s was skipped. `$` still rests on a time there: a dip of over 3 s that the nodes have forgotten, or one that only nodes of release 0.7 or since restarted ones have seen, is not covered. `NOW` has no such limit.
 
-**Test.** `XreadTest.soItIsThoughAllClocksDipMeanwhile`.
+**Test.** `XreadTest.soItIsThoughAllClocksDipMeanwhile` and `soItIsThoughTheyDipByOverThreeSeconds`.

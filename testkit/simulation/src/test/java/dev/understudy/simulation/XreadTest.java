@@ -69,8 +69,17 @@ class XreadTest {
   }
 
   @Test
-  @ExpectedToFail(value = "`$` rests on a time, which errs by 3 s at most", with = "^it skipped")
   void soItIsThoughTheyDipByOverThreeSeconds() {
+    assertSkipsNothingOfADeepDip(0);
+  }
+
+  @Test
+  @ExpectedToFail(value = "nodes forget a dip within a minute", with = "^it skipped")
+  void soItIsThoughTheNodesHaveForgottenSuchADip() {
+    assertSkipsNothingOfADeepDip(65);
+  }
+
+  private void assertSkipsNothingOfADeepDip(int laterSeconds) {
     Runnable mend =
         story.world.cut(
             Stream.concat(story.nodes().stream(), story.managers().stream()).toList(),
@@ -80,6 +89,7 @@ class XreadTest {
     story.run(Duration.ofMillis(100));
     story.client.append("in the dip");
     IntStream.range(0, 8).forEach(step -> stepAllClocks(900));
+    story.run(Duration.ofSeconds(laterSeconds));
     mend.run();
     story.run(Duration.ofSeconds(10));
     story.client.append("later");
