@@ -8,4 +8,6 @@
 
 **Cost.** One question to the managers for each such class, and up to 3 s if none answers. A program that starts before its service, with a class that stands alone, must name the service: nothing else tells which it means.
 
+**Why that stays.** Two programs call `events(String.class)` on a cluster with one service whose events are texts. One means that service, and the other one that is yet to be added. The client and the cluster see the same in both, so a rule that refuses the second refuses the first, which is how the manual and every release's programs ask. The name of a record would tell some apart, but a program may use its own class, or any version's, under any name.
+
 **Test.** `EventTypeTest.aClassInAServicesInterfaceStandsForNoOtherService`.
