@@ -77,6 +77,12 @@ final class SimCommand implements Callable<Integer> {
           "Report the heap that a node and a manager take at the end, and with --json the work that was priced.")
   private boolean weigh;
 
+  @Option(
+      names = "--crowded",
+      description =
+          "Give each drawn scenario the disk store, and so many partitions that it gets streams by default.")
+  private boolean crowded;
+
   @Mixin private SimTracing tracing = new SimTracing();
   @Mixin private SimExploration exploration = new SimExploration();
   @Mixin private ServiceOptions service = new ServiceOptions();
@@ -102,7 +108,7 @@ final class SimCommand implements Callable<Integer> {
     if (threads != null) {
       Ranges.require("--threads", threads, 1, 1024);
     }
-    Explorer explorer = new Explorer(subject, scenario).adjust(tuning::applyTo);
+    Explorer explorer = new Explorer(subject, scenario).crowded(crowded).adjust(tuning::applyTo);
     if (exploration.isWanted()) {
       if (seed != null || history != null || tracing.isWanted()) {
         throw new IllegalArgumentException(

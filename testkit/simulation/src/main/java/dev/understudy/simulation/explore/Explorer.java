@@ -32,6 +32,7 @@ public final class Explorer {
   private int threads = Runtime.getRuntime().availableProcessors();
   private int maxFailures = 1000;
   private int maxShrunk = 5;
+  private boolean isCrowded;
   private UnaryOperator<Scenario> adjustment = scenario -> scenario;
   private Consumer<String> progress = text -> {};
   private Consumer<Failure> onFailure = failure -> {};
@@ -128,7 +129,7 @@ public final class Explorer {
 
   /** The scenario that a seed stands for. */
   public Scenario scenario(long seed) {
-    Scenario drawn = draw(seed);
+    Scenario drawn = isCrowded ? StreamDraw.crowded(draw(seed), seed) : draw(seed);
     return adjustment.apply(subject.hasActors() ? ClientKills.addTo(drawn, seed) : drawn);
   }
 
@@ -140,6 +141,12 @@ public final class Explorer {
       return SpaceDraw.draw(seed);
     }
     return ScenarioDraw.draw(seed, base, subject.isInbox());
+  }
+
+  /** Gives each scenario so many partitions that it gets streams by default. */
+  public Explorer crowded(boolean wanted) {
+    isCrowded = wanted;
+    return this;
   }
 
   /** Changes each scenario once it is drawn. */

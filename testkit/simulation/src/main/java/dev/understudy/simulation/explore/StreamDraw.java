@@ -1,7 +1,13 @@
 package dev.understudy.simulation.explore;
 
 import dev.understudy.emulator.SeededRandom;
+import dev.understudy.manager.ClusterPlan;
+import dev.understudy.workload.scenario.Fleet;
 import dev.understudy.workload.scenario.Scenario;
+import dev.understudy.workload.scenario.Settings;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Gives two seeds in three streams. What was drawn as a partition becomes a stream of several, so
@@ -30,6 +36,26 @@ final class StreamDraw {
     return seed <= ScenarioDraw.LAST_GUARDED_SEED || dice.oneIn(2)
         ? drawn
         : drawn.with("settings.regroup", dice.pick(1, 1, 2, 4)).with("settings.store", "disk");
+  }
+
+  /**
+   * The same with so many partitions that it gets streams unasked, and with no setting that
+   * concerns them. Its data stays as large as it was drawn.
+   */
+  static Scenario crowded(Scenario drawn, long seed) {
+    Fleet fleet = drawn.fleet();
+    int loops = fleet.nodes() * fleet.loops();
+    int partitions = loops;
+    while (new ClusterPlan(partitions, fleet.replicas(), loops).usualStreams() == 0) {
+      partitions += loops;
+    }
+    partitions += new Dice(SeededRandom.mix(seed, 2702)).below(partitions / 4);
+    Map<String, Object> settings = new TreeMap<>(drawn.settings().values());
+    settings.keySet().removeAll(List.of("streams", "regroup", "leave_out", "store"));
+    return drawn
+        .withSettings(new Settings(settings))
+        .with("fleet.partitions", partitions)
+        .with("fleet.ballast", fleet.ballastBytes() * fleet.partitions() / partitions + "B");
   }
 
   private static Scenario withStreams(Scenario drawn, Dice dice) {
