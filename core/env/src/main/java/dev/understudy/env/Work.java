@@ -26,7 +26,7 @@ public enum Work {
   ROLE,
   /** A primary brings a partition of a stream into use, and later lets it rest. */
   PARTITION_USE,
-  /** A new primary finds that a partition of a stream has nothing to do. */
+  /** A primary looks at what a partition of a stream waits for, or has to do. */
   PARTITION_LOOK,
   /** The leading manager reviews a partition. */
   DECISION,

@@ -1,5 +1,6 @@
 package dev.understudy.node.replica;
 
+import dev.understudy.env.Work;
 import dev.understudy.node.replica.admission.Admission;
 import dev.understudy.node.replica.protocol.Primary;
 import dev.understudy.protocol.Entries;
@@ -118,9 +119,13 @@ final class LedStream implements LedPartitions {
         .flatMap(each -> each);
   }
 
+  /** While a term begins all wait for the same thing. After that only those do that lag. */
   private void forEachWaiting(Consumer<PartitionInStream> action) {
-    if (!waiting.isEmpty()) {
-      List.copyOf(waiting).forEach(action);
+    if (!waiting.isEmpty() && hasEarlierTerms()) {
+      for (PartitionInStream each : List.copyOf(waiting)) {
+        node.parts.env().did(Work.PARTITION_LOOK);
+        action.accept(each);
+      }
       waiting.removeIf(each -> !each.waits());
     }
   }

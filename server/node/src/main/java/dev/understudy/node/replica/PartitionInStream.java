@@ -11,6 +11,10 @@ import org.jspecify.annotations.Nullable;
 final class PartitionInStream extends LedPartition {
   private final LedStream stream;
   final PartitionCalls.InStream applied;
+
+  /** Whether it has a place among the {@link WaitingReads}. */
+  boolean isInLineToRead;
+
   private long lastIndex;
   private long lastTerm;
 

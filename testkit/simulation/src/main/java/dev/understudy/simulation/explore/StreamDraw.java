@@ -16,6 +16,9 @@ import java.util.TreeMap;
 final class StreamDraw {
   private static final int MOST_STREAMS = 48;
 
+  /** A crowd has some fifty times the configurations, and each fault changes them all. */
+  private static final long CROWDED_EVENTS_TIMES = 5;
+
   private StreamDraw() {}
 
   static Scenario addTo(Scenario drawn, long seed) {
@@ -52,6 +55,7 @@ final class StreamDraw {
     partitions += new Dice(SeededRandom.mix(seed, 2702)).below(partitions / 4);
     Map<String, Object> settings = new TreeMap<>(drawn.settings().values());
     settings.keySet().removeAll(List.of("streams", "regroup", "leave_out", "store"));
+    settings.computeIfPresent("max_events", (key, most) -> CROWDED_EVENTS_TIMES * (Long) most);
     return drawn
         .withSettings(new Settings(settings))
         .with("fleet.partitions", partitions)
