@@ -37,8 +37,11 @@ public record ClusterPlan(
    */
   private static final int MOST_LONE_REPLICAS_PER_LOOP = 1000;
 
-  /** They are never divided, so this many must still share the load out on a tenfold fleet. */
-  private static final int STREAMS_PER_LOOP = 75;
+  /**
+   * They are not divided, so a fleet that has grown tenfold leads three on each loop. The peak is
+   * that of 16, while 75 cost a tenth of it.
+   */
+  private static final int STREAMS_PER_LOOP = 32;
 
   /** A zone's loss changes every stream, and writes wait 20 ms longer for each thousand. */
   private static final int ENOUGH_STREAMS = 9600;

@@ -105,7 +105,7 @@ class OperatedStreamsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"disk, 1001, 225", "disk, 1000, 0", "memory, 1001, 0"})
+  @CsvSource({"disk, 1001, 96", "disk, 1000, 0", "memory, 1001, 0"})
   void aCrowdedClusterOnTheDiskStoreGetsStreamsUnasked(String store, int partitions, int streams) {
     try (Story story =
         Story.withoutEvents(1, "settings.store", store, "fleet.partitions", partitions)) {

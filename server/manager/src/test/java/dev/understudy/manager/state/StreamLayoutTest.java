@@ -36,7 +36,7 @@ class StreamLayoutTest {
   @Test
   void theUsualPartitionsStayAloneAndACrowdGetsStreams() {
     assertEquals(
-        List.of(0, 0, 0, 675, 3600, 9600),
+        List.of(0, 0, 0, 288, 1536, 9600),
         Stream.of(
                 new ClusterPlan(225, 3, 3),
                 new ClusterPlan(375, 5, 5),
