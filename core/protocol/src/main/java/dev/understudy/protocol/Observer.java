@@ -60,6 +60,9 @@ public interface Observer {
   /** The node's role in a partition changed. */
   default void onRole(int partition, long term, Activity role) {}
 
+  /** The node has taken a configuration that a member has left, or has yet to join. */
+  default void onMemberMissing() {}
+
   /** The node holds a lease from a peer until this time on its monotonic clock. */
   default void onLease(int peer, long untilNanos) {}
 

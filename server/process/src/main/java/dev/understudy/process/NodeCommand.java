@@ -137,6 +137,7 @@ public final class NodeCommand implements Callable<Integer> {
     actual.put("workers", (long) workers);
     Preloader.loadPackagesOf(
         NodeOptions.class, StateSettings.class, NodeLog.class, NodeIds.class, Environment.class);
+    CompilerPriority.lowerWhenDue();
 
     String description = new NodeStart(bound.classNames(), new Settings(actual)).toText();
     Diagnosis diagnosis = new Diagnosis(settings, id);

@@ -71,6 +71,11 @@ public final class NodeRole implements ProcessRole, Observer {
   public void onApplied(int partition, Entries run) {}
 
   @Override
+  public void onMemberMissing() {
+    CompilerPriority.onMemberMissing();
+  }
+
+  @Override
   public void onCopied(int partition, long bytes) {
     copies++;
     copiedBytes += bytes;

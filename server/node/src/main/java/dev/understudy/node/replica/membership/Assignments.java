@@ -96,6 +96,9 @@ public final class Assignments {
       return;
     }
     node.ownership.learn(config);
+    if (!config.formers().isEmpty() || !config.learners().isEmpty()) {
+      parts.observer().onMemberMissing();
+    }
     int partition = config.partition();
     Replica replica = byPartition.get(partition);
     if (!config.names(self.node())) {
