@@ -16,6 +16,10 @@ A restore or a forced switch must open whatever it brings. Each primary then che
 
 **Cost.** In a cluster that has ever changed its jar, a replaced node reads its data once more before it is ready. Until then a read of a state that it has not seen costs one more `load` and `save`. If the cluster holds a state that fails the check, such a node needs `--skip-state-check`.
 
-**What remains.** Copies that come after the check are not checked, and nor is a restored partition whose primary changes before its check ends. Writes to their states still are.
+**A second fix.** A state could still come after the check: in a copy, in an entry from a primary with the earlier jar, or in a restore. No moment is known after which none can. So once a cluster has had two jars, every read checks the state that it loads, unless its worker has lately checked or saved those bytes. A read is dropped only for a lost or changed value, since new values or another order leave its answer right.
+
+My first version did so on every node, and four stories failed: a time that `save` notes anew, or a table in another order within a text, looks just like a loss, and release 0.7 promises that such states can be read. So `--skip-state-check` still answers those reads. It was also the way to save the check's time, which would have kept the bug in every `cluster restart`. That use is now `--states-passed`.
+
+In such a cluster a read of a state under 2 KiB costs two checksums more, twice, and one of a state that is not among the worker's half million fingerprints a `load` and a `save`. That is counted, not timed.
 
 **Tests.** `NewNodeCheckTest`, `CheckServiceTest.whatOpensUncheckedRaisesAnAlarm` and `leads/new-node-with-a-lossy-load-answers-wrongly`.

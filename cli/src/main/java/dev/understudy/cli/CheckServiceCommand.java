@@ -72,17 +72,20 @@ final class CheckServiceCommand implements Callable<Integer> {
   static final class BeforeStart {
     @Option(
         names = "--skip-state-check",
-        description =
-            "Do not check the stored states, as when `check-service` has passed for this jar and release.")
+        description = "Do not check the stored states, and answer reads from those that fail.")
     private boolean isSkipped;
 
+    @Option(
+        names = "--states-passed",
+        description =
+            "Do not check them, since `check-service` has passed for this jar and release.")
     private boolean hasPassed;
 
     /** Unless the states have passed or are not to be checked, each node checks its own. */
     List<LocalProcess> start(LocalCluster cluster, List<LocalProcess> processes)
         throws IOException {
       if (isSkipped || hasPassed) {
-        cluster.skipStateCheck();
+        cluster.skipStateCheck(hasPassed);
       }
       return cluster.start(processes);
     }

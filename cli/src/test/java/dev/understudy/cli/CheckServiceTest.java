@@ -44,10 +44,11 @@ class CheckServiceTest {
             classes.resolve("Impl.java"),
             """
             import dev.understudy.api.*;
-            interface Bank { @Write long add(@Key String user, int amount); }
+            interface Bank { @Write long add(@Key String user, int amount); @Read long sum(@Key String user); }
             %s class Impl implements Bank, %s<Long> {
               long sum;
               public long add(String user, int amount) { return sum += amount; }
+              public long sum(String user) { return sum; }
               public Long save() { return sum; }
               public void load(Long sum) { %s }
             }
@@ -171,6 +172,7 @@ class CheckServiceTest {
       Thread.sleep(100);
     }
     assertEquals("1", standby.run("call", "add", "bob", 1).exits(0));
+    standby.run("call", "sum", "ann").refuses(1, "lose stored values");
   }
 
   @Test

@@ -43,7 +43,7 @@ public final class LocalCluster implements AutoCloseable {
   private ClusterFile file;
   private @Nullable Commands commands;
   private boolean closed;
-  private boolean skipsStateCheck;
+  private List<String> stateCheckOptions = List.of();
 
   /** Decides what the cluster should be, while the directory is locked. */
   public interface Plan {
@@ -172,8 +172,8 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Spares the nodes that start from now on a check of their own stored states. */
-  public synchronized void skipStateCheck() {
-    skipsStateCheck = true;
+  public synchronized void skipStateCheck(boolean hasPassed) {
+    stateCheckOptions = List.of(hasPassed ? "--states-passed" : "--skip-state-check");
   }
 
   /** Starts those that are down, and returns them. If a port is taken, it starts none. */
@@ -202,8 +202,8 @@ public final class LocalCluster implements AutoCloseable {
         command.add("--record=" + root.resolve("logs"));
         command.add("--record-mb=" + file.launch().recordMb());
       }
-      if (process.isNode() && skipsStateCheck) {
-        command.add("--skip-state-check");
+      if (process.isNode()) {
+        command.addAll(stateCheckOptions);
       }
       if (tethered) {
         command.add("--tethered");

@@ -72,8 +72,13 @@ public final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--skip-state-check",
       description =
-          "Start with a new jar or release without checking the stored states, as when `check-service` has passed.")
+          "Start with a new jar or release whatever the stored states are, and answer reads from those that fail the check.")
   private boolean skipsStateCheck;
+
+  @Option(
+      names = "--states-passed",
+      description = "Start without checking the stored states, since `check-service` has passed.")
+  private boolean haveStatesPassed;
 
   @Option(names = "--sharers", hidden = true, description = "Nodes that run on the same cores.")
   private int sharers = 1;
@@ -120,7 +125,7 @@ public final class NodeCommand implements Callable<Integer> {
                         Tuning.timing(settings),
                         memory.fit(Tuning.log(settings)),
                         state,
-                        skipsStateCheck ? StartCheck.Policy.TRUST : StartCheck.Policy.CHECK))
+                        stateCheck()))
             .toList();
     String name = NodeIds.processName(id);
     long turnGapNanos = settings.number("turn_gap", Pacing.DEFAULT_LONGEST_GAP_NANOS);
@@ -169,5 +174,12 @@ public final class NodeCommand implements Callable<Integer> {
     long fitting =
         Math.min(Math.max(Math.min(2, cores), cores / 2), machine.maxMemory() / WORKER_HEAP_BYTES);
     return Math.max(1, Math.min(MOST_USUAL_WORKERS, fitting / loops / sharers));
+  }
+
+  private StartCheck.Policy stateCheck() {
+    if (skipsStateCheck) {
+      return StartCheck.Policy.TRUST;
+    }
+    return haveStatesPassed ? StartCheck.Policy.PASSED : StartCheck.Policy.CHECK;
   }
 }

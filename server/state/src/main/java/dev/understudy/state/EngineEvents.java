@@ -22,6 +22,7 @@ final class EngineEvents implements Host.Events {
   private final NodeStates node;
   volatile Role role = Role.UNKNOWN;
   volatile boolean checksReads;
+  volatile boolean checksReadsBesideOtherCode;
 
   /** The cluster that the states found at the start name, or 0. */
   long clusterOfStates;
@@ -118,7 +119,7 @@ final class EngineEvents implements Host.Events {
 
   @Override
   public boolean checksReads() {
-    return checksReads;
+    return checksReads || (checksReadsBesideOtherCode && codeHistory.versions().size() > 1);
   }
 
   @Override

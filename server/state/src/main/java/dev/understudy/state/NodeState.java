@@ -64,8 +64,11 @@ public interface NodeState {
   /** Hears what the managers have enabled, before any entry is applied and at each change. */
   void onSchema(byte[] enabledSchema);
 
-  /** While on, a read is dropped as a write is, if the code does not keep its key's state whole. */
+  /** While on, a read is dropped as a write is, if the code loses values of its key's state. */
   default void checkReads(boolean on) {}
+
+  /** The same once the cluster has had other code, whose states can come at any time. */
+  default void checkReadsBesideOtherCode() {}
 
   /** Hears how many partitions the cluster has, and how to tell its time, before any call runs. */
   void onRegistered(int partitions, LongSupplier wallMillis, LongUnaryOperator undisputedMillis);

@@ -383,6 +383,11 @@ public final class NodeStates implements NodeState {
   }
 
   @Override
+  public void checkReadsBesideOtherCode() {
+    events.checksReadsBesideOtherCode = true;
+  }
+
+  @Override
   public void onRole(Role next) {
     events.role = next;
   }

@@ -8,7 +8,6 @@ import dev.understudy.api.Key;
 import dev.understudy.api.KeyState;
 import dev.understudy.api.Read;
 import dev.understudy.api.Write;
-import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.node.session.StartCheck;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.NamedService;
@@ -16,6 +15,7 @@ import dev.understudy.service.Services;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that starts on an empty disk has no state yet on which to try a new jar. */
@@ -112,12 +112,11 @@ class NewNodeCheckTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a node checks a jar once, and reads check nothing",
-      with = "^it read 100 ")
-  void norFromAStateThatReachesItAfterItsCheck() {
+  @ParameterizedTest
+  @EnumSource(names = {"CHECK", "PASSED"})
+  void norFromAStateThatReachesItAfterItsCheck(StartCheck.Policy policy) {
     try (HeapRig rig = withALargeSum(HeapRig.onAllDisks(SOUND))) {
+      rig.startCheck = policy;
       assertEquals(50L, rig.call("add", "ann", -450));
       replace(rig, 0, Capping.class);
       rig.await(() -> rig.isReady(0));

@@ -59,6 +59,11 @@ public final class StateCheck {
         .formatted(lost == null ? differing : StateDifference.nameOf(lost), waiver);
   }
 
+  /** Whether that lacks or changes a stored value, beyond what is waived. */
+  public boolean loses(byte[] stored, byte[] result) {
+    return codec != null && !waivesAll() && loss.pathIn(codec.shape(), stored, result) != null;
+  }
+
   /**
    * Whether a key that saves this loses its row, and goes on with a new instance. Any other state
    * keeps its row, since a later version's new instances may start otherwise.

@@ -45,7 +45,9 @@ public final class StartCheck {
   /** What a node does about new code. */
   public enum Policy {
     CHECK,
-    /** It notes the code as checked. */
+    /** It notes the code as checked, since {@code check-service} has passed. */
+    PASSED,
+    /** The same, and it answers reads from states that fail. */
     TRUST,
     /** It does not look, as where a test wants the writes dropped. */
     IGNORE
@@ -75,6 +77,9 @@ public final class StartCheck {
     if (policy == Policy.IGNORE || (service.usesStore() && !service.hasKeyState())) {
       then.run();
     } else {
+      if (policy != Policy.TRUST) {
+        states.checkReadsBesideOtherCode();
+      }
       file.read((in, format) -> {}, () -> begin(policy, then));
     }
   }
@@ -82,7 +87,7 @@ public final class StartCheck {
   private void begin(Policy policy, Runnable then) {
     if (!file.set(out -> out.putVar(env.buildLevel()).putLong(ownVersion()))) {
       then.run();
-    } else if (policy == Policy.TRUST) {
+    } else if (policy != Policy.CHECK) {
       finish();
       then.run();
     } else {
@@ -159,7 +164,7 @@ public final class StartCheck {
       env.log(
           Environment.Level.INFO,
           "checking that this release and jar can write to every stored state. After"
-              + " `check-service`, --skip-state-check saves that time");
+              + " `check-service`, --states-passed saves that time");
     }
     takeNextLog();
   }

@@ -95,7 +95,7 @@ public final class KeyMachine implements StateMachine {
 
   @Override
   public byte[] write(byte[] command, long wallMillis, long seed) {
-    Loaded before = loadFor(command);
+    Loaded before = loadFor(command, false);
     if (before.row != null) {
       requireKept(before.row);
     }
@@ -129,12 +129,13 @@ public final class KeyMachine implements StateMachine {
 
   @Override
   public byte[] read(byte[] command) {
-    Loaded loaded = loadFor(command);
-    if (loaded.row != null && checksReads.getAsBoolean()) {
-      requireKept(loaded.row);
-      checked.add(service, loaded.row);
+    return loadFor(command, checksReads.getAsBoolean()).instance.read(command);
+  }
+
+  private void requireNoLoss(byte[] row) {
+    if (checked.take(service, row) || Saving.isStoredKept(stateIn(row), code.open(seen), true)) {
+      checked.add(service, row);
     }
-    return loaded.instance.read(command);
   }
 
   private void requireKept(byte[] row) {
@@ -143,7 +144,7 @@ public final class KeyMachine implements StateMachine {
     }
   }
 
-  private Loaded loadFor(byte[] command) {
+  private Loaded loadFor(byte[] command, boolean checksLoss) {
     byte[] group = SystemGroups.keyState(code.keyOf(command, 0, command.length), service);
     Loaded known = cache.isEmpty() ? null : cache.get(ByteBuffer.wrap(group));
     if (known != null) {
@@ -152,6 +153,9 @@ public final class KeyMachine implements StateMachine {
       throw new Breach("has a key of over 65,000 bytes");
     }
     byte[] row = groups.rows(group).get(ROW);
+    if (row != null && checksLoss) {
+      requireNoLoss(row);
+    }
     StateMachine fresh = code.open(seen);
     Loaded loaded = new Loaded(group, row == null ? fresh : Saving.load(stateIn(row), fresh), row);
     if (isWorthKeeping(row)) {

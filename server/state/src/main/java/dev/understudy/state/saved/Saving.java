@@ -88,20 +88,31 @@ public final class Saving {
 
   /** The rule for a state from the rows. It uses up a new instance. */
   static void requireStoredIsKept(byte[] stored, StateMachine fresh) {
+    var unused = isStoredKept(stored, fresh, false);
+  }
+
+  /**
+   * The same, but a read is dropped only for a loss. New values or a new order leave its answer
+   * right, so it returns false for those.
+   */
+  static boolean isStoredKept(byte[] stored, StateMachine fresh, boolean isRead) {
     StateCheck check = fresh.check();
     if (check.waivesAll()) {
-      return;
+      return true;
     }
+    byte[] result;
     String objection;
     try {
       fresh.loadState(stored);
-      objection = check.objectionToChange(stored, fresh.saveState());
+      result = fresh.saveState();
+      objection = check.objectionToChange(stored, result);
     } catch (Exception thrown) {
       throw new UnreadableState(thrown);
     }
-    if (objection != null) {
+    if (objection != null && (!isRead || check.loses(stored, result))) {
       throw new UnreadableState(objection);
     }
+    return objection == null;
   }
 
   /** The rule for the state that a write leaves. It uses up a new instance. */
