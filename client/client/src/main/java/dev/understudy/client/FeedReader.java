@@ -25,14 +25,17 @@ public final class FeedReader {
   private static final int LEAST_PAGE_EVENTS = 16;
   private static final int ENOUGH_BYTES = 1 << 20;
 
-  /** For so long after its start, the oldest is whatever a partition still has when it answers. */
+  /**
+   * While it starts, the oldest is whatever a partition still has when it answers. That is over
+   * once none has given its first answer for so long. Many partitions take much longer in all.
+   */
   private static final long STARTING_NANOS = 5_000_000_000L;
 
   private final Watches watches;
   private final Cursor outset;
-  private final long startedNanos;
   private final boolean waits;
   private final int limit;
+  private long startingUntilNanos;
   private Cursors.Moving cursors;
   private Watches.Request[] requests = {};
   private final ArrayDeque<Ready> ready = new ArrayDeque<>();
@@ -77,7 +80,7 @@ public final class FeedReader {
             ? 2
             : Math.max(LEAST_PAGE_EVENTS, Math.min(EventQuery.MOST_EVENTS, HELD_EVENTS / count));
     outset = watches.outset();
-    startedNanos = watches.env.nanos();
+    startingUntilNanos = watches.env.nanos() + STARTING_NANOS;
     cursors = new Cursors.Moving(after.withOldestAs(outset).partitions().toArray(Cursor[]::new));
     watches.feeds.add(this);
     followAll();
@@ -121,8 +124,17 @@ public final class FeedReader {
 
   /** Nodes of the first feature level know no outset, and say that it does not hold. */
   private boolean takesWhatIsLeft() {
-    return watches.env.nanos() - startedNanos < STARTING_NANOS
-        || watches.switchboard.heardLevel() < Levels.SECOND;
+    return isStarting() || watches.switchboard.heardLevel() < Levels.SECOND;
+  }
+
+  private boolean isStarting() {
+    return watches.env.nanos() < startingUntilNanos;
+  }
+
+  private void onAnswerAfter(Cursor after) {
+    if (after.equals(outset) && isStarting()) {
+      startingUntilNanos = watches.env.nanos() + STARTING_NANOS;
+    }
   }
 
   private void follow(int partition, Cursor after) {
@@ -130,6 +142,7 @@ public final class FeedReader {
         new Watches.Reader() {
           @Override
           public void onPage(EventPage page) {
+            onAnswerAfter(after);
             if (page.verdict() != EventPage.Verdict.HOLDS
                 && after.equals(outset)
                 && takesWhatIsLeft()) {
@@ -149,7 +162,11 @@ public final class FeedReader {
       PageRequest wait = watches.awaitFeed(partition, after, limit, reader);
       requests[partition] = wait;
       // An event's cursor is better than the outset, which depends on how long events are kept.
-      wait.onceLooked(() -> cursors.set(partition, wait.cursor()));
+      wait.onceLooked(
+          () -> {
+            onAnswerAfter(after);
+            cursors.set(partition, wait.cursor());
+          });
     } else {
       requests[partition] = watches.readFeed(partition, after, limit, reader);
     }

@@ -42,6 +42,7 @@ public final class Watches {
   final Map<Integer, WatchLink> links = new LinkedHashMap<>();
 
   private final ClusterClock clock;
+  private final FeedReads feedReads = new FeedReads(this);
   private final Map<Integer, WatchedPartition> partitions = new LinkedHashMap<>();
 
   /** Those that a tick must visit although no route has changed. A feed may have 100,000 others. */
@@ -118,7 +119,7 @@ public final class Watches {
 
   /** As {@link #read}, for the events of all of a partition's keys. */
   public Request readFeed(int partition, @Nullable Cursor after, int limit, Reader reader) {
-    return start(partition, new EventQuery.Part(null, after, limit), false, reader);
+    return feedReads.start(partition, new EventQuery.Part(null, after, limit), reader);
   }
 
   PageRequest awaitFeed(int partition, Cursor after, int limit, Reader reader) {
@@ -219,7 +220,7 @@ public final class Watches {
     feeds.forEach(FeedReader::followAll);
   }
 
-  private void placeAgain(int oldPartition, PageRequest wait, boolean isDivided) {
+  void placeAgain(int oldPartition, PageRequest wait, boolean isDivided) {
     boolean waits = wait.leave();
     if (wait.key == null && isDivided) {
       env.atEndOfTurn(() -> wait.fail("the cluster has just got more partitions"));

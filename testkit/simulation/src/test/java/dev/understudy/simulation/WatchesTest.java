@@ -377,6 +377,42 @@ class WatchesTest {
     }
   }
 
+  private static Story crowd() {
+    return story("settings.store", "disk", "fleet.partitions", 60_000);
+  }
+
+  /** Its link needs about twice its time-out to ask every partition of a crowd. */
+  private static Indexer slowIndexer(Story story) {
+    StoryClient reader = new StoryClient(story, ofSeconds(8).toNanos());
+    reader.machine.limitNetwork(1);
+    return new Indexer(reader, FeedCursor.OLDEST, false);
+  }
+
+  @Test
+  void aFeedThatDoesNotWaitMayNeedLongerThanATimeOutForAllPartitions() {
+    try (Story story = crowd()) {
+      Indexer once = slowIndexer(story);
+      story.run(ofSeconds(40));
+
+      assertEquals(1, once.cursors.size());
+    }
+  }
+
+  @Test
+  void aFeedFromTheOldestTakesWhatIsLeftForAsLongAsItsPartitionsKeepAnswering() {
+    try (Story story = crowd()) {
+      IntStream.range(0, 100)
+          .mapToObj(i -> story.client.send("append", "u" + i, "hi"))
+          .toList()
+          .forEach(StoryClient.Pending::await);
+      Indexer once = slowIndexer(story);
+      story.run(ofSeconds(40));
+
+      assertEquals(Verdict.HOLDS, once.verdict);
+      assertTrue(!once.keys.isEmpty() && once.keys.size() < 100, once.keys.size() + " were left");
+    }
+  }
+
   @Test
   void aFeedThatIsCutOffFromItsStartIsToldOfWhatExpired() {
     try (Story story = story()) {
