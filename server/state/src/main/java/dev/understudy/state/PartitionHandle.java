@@ -5,6 +5,7 @@ import dev.understudy.env.Disk;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.PartitionState.Completed;
 import dev.understudy.state.copy.Snapshots;
@@ -48,6 +49,9 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
 
   /** The state takes no entries meanwhile, or it would outrun its replacement. */
   private boolean awaitsRepair;
+
+  /** Whether it has been asked for rows since it was shelved, and is too old to give them. */
+  private boolean isTooOldToMend;
 
   private boolean hasToldOfUnreadEntries;
   private int erasures;
@@ -355,11 +359,26 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
     if (number != partition && state instanceof StreamState stream) {
       state = stream.partitions.ifUsed(number);
     }
-    if (state != null && state.appliedIndex() >= minIndex) {
-      state.exportPart(part, then);
-    } else {
+    if (state == null || state.appliedIndex() < minIndex) {
+      isTooOldToMend |= shelved;
       then.accept(null);
+    } else if (number != partition && state instanceof RunState rows) {
+      rows.exportRows(part, furthest(), then);
+    } else {
+      state.exportPart(part, then);
     }
+  }
+
+  /** A shelved state may have the very rows that its source lacks, so it must have been asked. */
+  boolean takesItAsItIs() {
+    if (exists() || node.switchboard.level() < Levels.FOURTH) {
+      return false;
+    }
+    return durable == null
+        || !takesSpace()
+        || isTooOldToMend
+        || (live instanceof ShardedState state
+            && state.partitionStates().stream().anyMatch(RunState::hasFailedToMend));
   }
 
   /** Without a state, the copy on its way is one that must go on. */
@@ -391,13 +410,14 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
   public void shelve(long baseIndex, long baseTerm) {
     giveWayToCopy();
     node.log.shelve(partition, baseIndex, baseTerm);
+    isTooOldToMend &= shelved;
     shelved = true;
   }
 
   @Override
   public void shelveState() {
+    isTooOldToMend &= shelved;
     shelved = true;
-
     currentLog.checkpointed(0);
     checkpoint();
   }
@@ -671,11 +691,15 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
 
   @Override
   public void export(long minIndex, Consumer<Snapshots.@Nullable Export> then) {
-    if (exists() && appliedIndex() >= Math.max(minIndex, reachedIndex())) {
+    if (mayExport(minIndex)) {
       live().export(then);
     } else {
       then.accept(null);
     }
+  }
+
+  boolean mayExport(long minIndex) {
+    return exists() && appliedIndex() >= Math.max(minIndex, reachedIndex());
   }
 
   @Override

@@ -27,6 +27,21 @@ final class StateTransfers implements Snapshots {
     }
   }
 
+  @Override
+  public boolean takesItAsItIs(int partition) {
+    return node.partition(partition).takesItAsItIs();
+  }
+
+  @Override
+  public void exportAsItIs(int partition, long minIndex, Consumer<@Nullable Export> then) {
+    PartitionHandle handle = holderOf(partition);
+    if (handle != null && handle.partition == partition && handle.mayExport(minIndex)) {
+      handle.live().exportAsItIs(then);
+    } else {
+      export(partition, minIndex, then);
+    }
+  }
+
   /** A backup, and a mending of rows, name a partition although it is in a stream. */
   private @Nullable PartitionHandle holderOf(int number) {
     return node.partitions.get(

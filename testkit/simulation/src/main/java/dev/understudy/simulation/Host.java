@@ -66,6 +66,9 @@ public final class Host {
   /** Those of them that its disks may still show. */
   public final Set<Monitor.Harm> presentHarms = EnumSet.noneOf(Monitor.Harm.class);
 
+  /** Whether its store may have a copy of another disk's bad places. */
+  public boolean hasCopiedDamage;
+
   /** Whether it has stopped, saying that its disks hold a last copy. */
   public boolean leftWithLastCopy;
 

@@ -11,15 +11,17 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.Monitor;
+import dev.understudy.env.Environment;
 import dev.understudy.env.Environment.Level;
-import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.node.link.PeerMessage;
 import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.simulation.audit.LostRows;
 import dev.understudy.state.runs.StoreFiles;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
@@ -43,9 +45,13 @@ class DamagedRowsTest {
   }
 
   static Story storyWithColdRows(Object... keysAndValues) {
+    return storyWithColdRowsAt(Environment.BUILD_LEVEL, keysAndValues);
+  }
+
+  private static Story storyWithColdRowsAt(int level, Object... keysAndValues) {
     Object[] all =
         Stream.concat(Stream.of("settings.log_bytes", "64KB"), Stream.of(keysAndValues)).toArray();
-    Story story = Story.withSmallLog(1, "disk", "2KB", all);
+    Story story = new Story(Story.smallLog("disk", "2KB", all), 1, level);
     USERS.forEach(user -> story.client.send("append", user, bodyOf(user)).result());
     appendMany(story, 100);
     story.run(ofSeconds(70));
@@ -303,16 +309,104 @@ class DamagedRowsTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(value = "a copy is all or nothing", with = "still waiting", at = "awaitWhole")
-  void theOtherRowsGetASecondCopyThoughSomeAreOnNoReplica() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theOtherRowsGetASecondCopyThoughSomeAreOnNoReplica(boolean unreadable) {
     try (Story story = storyWithColdRows()) {
-      spoil(story, 1, HIT, false);
-      spoil(story, 2, HIT, false);
-      story.wipe(0);
-      story.start(0);
-      story.run(ofSeconds(30));
+      spoil(story, 1, HIT, unreadable);
+      spoil(story, 2, HIT, unreadable);
+      // In the end every replica is a copy, and the last one that of copies.
+      for (int node : NODES) {
+        story.wipe(node);
+        story.start(node);
+        story.run(ofSeconds(30));
+        story.awaitWhole(3);
+      }
+      assertOnlyLost(story, HIT, unreadable);
+    }
+  }
+
+  /** No call is answered as if its key had no rows. */
+  static void assertOnlyLost(Story story, String lost, boolean isASector) {
+    story.run(ofSeconds(15));
+    List<String> refused = new ArrayList<>();
+    for (String user : USERS) {
+      StoryClient.Pending read = story.client.send("list", user, 5);
+      try {
+        assertTrue(read.result().toString().contains(bodyOf(user)), user);
+      } catch (RuntimeException refusal) {
+        assertTrue(refusal.toString().contains("no running replica can read"), refusal::toString);
+        refused.add(user);
+      }
+    }
+    // A sector may reach into the next block.
+    assertTrue(refused.contains(lost) && refused.size() <= (isASector ? 2 : 1), refused::toString);
+  }
+
+  @Test
+  void suchACopyKnowsWhatItLacksAfterARestartAndIsMendedByAFormerThatReturns() {
+    try (Story story = storyWithColdRows()) {
+      int last = story.primary();
+      int former = story.backups().get(0);
+      int standIn = story.backups().get(1);
+      assertEquals(200, writeBesideAStandInWithoutTheState(story), "no write has waited");
+
+      long told = story.count(ALARM.on(story.node(standIn)));
+      story.stop(standIn, Machine::kill);
+      story.start(standIn);
+      story.run(ofSeconds(5));
+      assertTrue(story.count(ALARM.on(story.node(standIn))) > told, "before any read of the rows");
+
+      story.start(former);
+      story.run(ofSeconds(150));
       story.awaitWhole(3);
+      List.of(last, former).forEach(node -> story.stop(node, Machine::kill));
+      USERS.forEach(user -> assertServed(story, user));
+    }
+  }
+
+  @Test
+  void aStateThatIsTooOldToMendTakesSuchACopyAndKeepsItsOwnFiles() {
+    try (Story story = storyWithColdRows()) {
+      int former = story.backups().get(0);
+      story.stop(former, Machine::kill);
+      story.client.send("append", "late", bodyOf("late")).result();
+      appendMany(story, 100);
+      story.run(ofSeconds(70));
+      NODES.stream()
+          .filter(node -> node != former)
+          .forEach(node -> spoil(story, node, "late", false));
+
+      story.start(former);
+      story.run(ofSeconds(60));
+
+      story.awaitWhole(3);
+      assertTrue(
+          story.node(former).drive().list().keySet().stream()
+              .anyMatch(name -> name.startsWith("damaged-store-runs")));
+    }
+  }
+
+  @Test
+  void requestIdsThatANewerRunHasReplacedBarNoCopy() {
+    try (Story story = Story.withSmallLog(1, "disk", "2KB", "settings.log_bytes", "64KB")) {
+      IntStream.range(0, 30)
+          .forEach(number -> story.client.send("append", "big", "b".repeat(60_000)).result());
+      story.run(ofSeconds(70));
+      story.client.append("later");
+      story.run(ofSeconds(70));
+      int last = story.primary();
+      List<Integer> others = story.backups();
+      Drive drive = harmed(story, last);
+      String oldest =
+          runsOn(drive).stream().max(Comparator.comparing(drive.list()::get)).orElseThrow();
+      drive.flipBit(oldest, drive.read(oldest).length - 1);
+
+      others.forEach(story::wipe);
+      others.forEach(story::start);
+
+      story.awaitWhole(3);
+      assertEquals(0, story.count(ALARM));
     }
   }
 
@@ -354,7 +448,8 @@ class DamagedRowsTest {
 
   @Test
   void itsLogStaysWithinTheLimitAndWritesResumeOnceItHasItsCopy() {
-    try (Story story = storyWithColdRows()) {
+    // From the next level on it gets a copy at once.
+    try (Story story = storyWithColdRowsAt(Levels.THIRD)) {
       int standIn = story.backups().get(1);
       int saved = writeBesideAStandInWithoutTheState(story);
       assertLogIsShort(story, standIn);

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.client.Outcome;
 import dev.understudy.emulator.Machine;
+import dev.understudy.env.Environment.Level;
 import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Partitioning;
@@ -20,6 +21,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage to a partition's rows costs its stream a copy of that partition, and no more. */
@@ -224,30 +226,56 @@ class DamagedStreamsTest {
       story.start(0);
       story.run(ofSeconds(30));
 
-      story.await(() -> story.configs().filter(each -> each.isComplete(0)).count() == 37);
+      story.await(() -> story.configs().filter(each -> each.isComplete(0)).count() == 40);
       story.stop(1, Machine::powerLoss);
       story.stop(2, Machine::kill);
       story.start(1);
       DamagedRowsTest.USERS.stream()
-          .filter(user -> story.config(user).isComplete(0))
+          .filter(user -> !List.of("u7", "u8", "u9").contains(user))
           .forEach(user -> DamagedRowsTest.assertServed(story, user));
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a stream whose state is on one member is not divided",
-      with = "still waiting",
-      at = "await")
-  void theOtherPartitionsGetCopiesThoughOneIsDamagedOnTheLastMember() {
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "1, false"})
+  void theOtherPartitionsGetCopiesThoughOneIsDamagedOnTheLastMember(
+      int regroup, boolean unreadable) {
     try (Story story =
         DamagedRowsTest.storyWithColdRows(
-            "fleet.partitions", 40, "settings.streams", 1, "settings.regroup", 1)) {
-      DamagedRowsTest.spoil(story, 2, "u7", false);
+            "fleet.partitions", 40, "settings.streams", 1, "settings.regroup", regroup)) {
+      DamagedRowsTest.spoil(story, 2, "u7", unreadable);
       List.of(0, 1).forEach(story::wipe);
       List.of(0, 1).forEach(story::start);
       story.run(ofSeconds(30));
-      story.await(() -> story.configs().filter(each -> each.isComplete(0)).count() == 39);
+      story.await(() -> story.configs().allMatch(each -> each.completeMembers() == 3));
+
+      story.wipe(2);
+      DamagedRowsTest.assertOnlyLost(story, "u7", unreadable);
+    }
+  }
+
+  /** The peer is too far behind for the log, and the partition has changed since it left. */
+  @Test
+  void lostRowsComeBackFromAPeerThatWaitsForACopy() {
+    try (Story story = story()) {
+      int last = story.primary();
+      List<Integer> others = story.backups();
+      story.stop(others.get(0), Machine::kill);
+      story.client.send("append", "u7", "later").result();
+      IntStream.range(0, 600).forEach(unused -> story.client.send("append", "few", "z").result());
+      story.run(ofSeconds(70));
+      story.wipe(others.get(1));
+      story.stop(last, Machine::kill);
+      DamagedRowsTest.spoil(story, last, "u7", false);
+
+      NODES.forEach(story::start);
+      story.run(ofSeconds(30));
+
+      story.awaitWhole(3);
+      assertEquals(1, story.count(Seen.logged(Level.WARN, "damaged rows back")));
+      assertEquals(3L, story.client.send("append", "u7", "last").result());
+      story.run(ofSeconds(70));
+      assertEveryReplicaIsSound(story);
     }
   }
 

@@ -535,11 +535,10 @@ class RegroupingTest {
       story.run(ofSeconds(200));
 
       assertEquals(1, story.config("u7").partitions().size());
-      // The other partitions can be copied again.
       story.wipe(0);
       story.start(0);
       story.run(ofSeconds(30));
-      assertEquals(59, story.configs().filter(config -> config.isComplete(0)).count());
+      assertEquals(60, story.configs().filter(config -> config.isComplete(0)).count());
     }
   }
 }

@@ -230,8 +230,8 @@ public sealed interface PeerMessage {
     /** As {@link #LOG_ONLY}, with an overlong log that must stay. It needs the second level. */
     LOG_FULL,
     /**
-     * It would be whole, but for some of its stream's partitions, which are damaged or have
-     * stopped. It needs the fourth level.
+     * It would be whole, but for some rows, or some of its stream's partitions, which are damaged
+     * or have stopped. It needs the fourth level.
      */
     PARTLY_WHOLE,
     /**

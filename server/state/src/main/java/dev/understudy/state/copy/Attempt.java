@@ -3,6 +3,7 @@ package dev.understudy.state.copy;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
+import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import java.io.IOException;
@@ -22,6 +23,7 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
   private Timer ticker;
   private CopyMessage.@Nullable Offer offer;
   private @Nullable Assembler assembler;
+  private @Nullable EntryId streamEnd;
   private boolean wantsDifference;
   private boolean greeted;
   private boolean queued;
@@ -52,6 +54,9 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
       return new CopyMessage.FetchBundle(bundle);
     }
     var fetch = new CopyMessage.Fetch(transfer.partition, transfer.minIndex, transfer.urgent);
+    if (copies.snapshots.takesItAsItIs(transfer.partition)) {
+      return new CopyMessage.FetchAsItIs(fetch);
+    }
     Snapshots.Held held =
         transfer.wantsWhole || transfer.withoutDifference.contains(source)
             ? null
@@ -84,6 +89,9 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
       onFailed(refused.reason());
     } else if (message instanceof CopyMessage.Offer offered && offer == null) {
       onOffer(offered, 0);
+    } else if (message instanceof CopyMessage.OfferPart part && offer == null) {
+      streamEnd = part.streamEnd();
+      onOffer(part.offer(), 0);
     } else if (message instanceof CopyMessage.OfferDifference part
         && offer == null
         && wantsDifference) {
@@ -166,6 +174,9 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
     CopyMessage.Have have = transfer.spool.have();
     transfer.onStarted(
         offeredBytes(), have.ballastBytes(), have.digests().length > 0 || have.ballastBytes() > 0);
+    if (streamEnd != null) {
+      copies.snapshots.onPartOffered(transfer.partition, streamEnd);
+    }
     Snapshots.Import target =
         baseIndex == 0
             ? copies.snapshots.startImport(transfer.partition, offered.index(), offered.term())

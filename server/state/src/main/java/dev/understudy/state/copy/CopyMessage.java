@@ -1,5 +1,6 @@
 package dev.understudy.state.copy;
 
+import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Family;
 import dev.understudy.protocol.wire.MalformedException;
@@ -29,7 +30,9 @@ public sealed interface CopyMessage {
           .with(15, FetchBundle.class)
           .with(16, FetchDifference.class)
           .with(17, NoDifference.class)
-          .with(18, OfferDifference.class);
+          .with(18, OfferDifference.class)
+          .with(19, FetchAsItIs.class)
+          .with(20, OfferPart.class);
 
   /** The most that one message carries: a live write never waits behind more of one copy. */
   int PIECE_BYTES = 32 << 10;
@@ -55,6 +58,12 @@ public sealed interface CopyMessage {
 
   /** Asks only for what a shelved state lacks. It is sent from the third feature level. */
   record FetchDifference(Fetch fetch, Snapshots.Held held) implements CopyMessage {}
+
+  /** Takes a state with bad places too. It is sent from the fourth feature level. */
+  record FetchAsItIs(Fetch fetch) implements CopyMessage {}
+
+  /** An offer with an {@link Snapshots.Export#streamEnd}. It is sent from the fourth level. */
+  record OfferPart(Offer offer, EntryId streamEnd) implements CopyMessage {}
 
   /** The sender has not kept apart what that state lacks. Another may have. */
   record NoDifference() implements CopyMessage {}

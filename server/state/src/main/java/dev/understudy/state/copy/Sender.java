@@ -2,6 +2,7 @@ package dev.understudy.state.copy;
 
 import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
+import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Hello;
@@ -75,6 +76,11 @@ final class Sender implements Channel.Handler<CopyMessage> {
     if (message instanceof CopyMessage.Fetch fetch && stage == Stage.AWAITING_FETCH) {
       if (admit(fetch.urgent())) {
         copies.snapshots.export(fetch.partition(), fetch.minIndex(), this::onFrozen);
+      }
+    } else if (message instanceof CopyMessage.FetchAsItIs any && stage == Stage.AWAITING_FETCH) {
+      CopyMessage.Fetch fetch = any.fetch();
+      if (admit(fetch.urgent())) {
+        copies.snapshots.exportAsItIs(fetch.partition(), fetch.minIndex(), this::onFrozen);
       }
     } else if (message instanceof CopyMessage.FetchDifference fetch
         && stage == Stage.AWAITING_FETCH) {
@@ -155,10 +161,14 @@ final class Sender implements Channel.Handler<CopyMessage> {
               frozen.estimatedBytes(),
               copies.ballastBytes,
               copies.pace.spareNanos());
-      send(
-          frozen.baseIndex() == 0
-              ? offer
-              : new CopyMessage.OfferDifference(offer, frozen.baseIndex()));
+      EntryId streamEnd = frozen.streamEnd();
+      if (frozen.baseIndex() != 0) {
+        send(new CopyMessage.OfferDifference(offer, frozen.baseIndex()));
+      } else if (streamEnd != null && copies.switchboard.level() >= Levels.FOURTH) {
+        send(new CopyMessage.OfferPart(offer, streamEnd));
+      } else {
+        send(offer);
+      }
     }
   }
 

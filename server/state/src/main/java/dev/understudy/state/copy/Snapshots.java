@@ -52,6 +52,19 @@ public interface Snapshots {
   /** Freezes a partition's state. It gives null if none exists at or after the index just now. */
   void export(int partition, long minIndex, Consumer<@Nullable Export> then);
 
+  /** Whether a copy without the rows that its source cannot read is better than what is here. */
+  default boolean takesItAsItIs(int partition) {
+    return false;
+  }
+
+  /** As {@link #export}, for such a receiver. */
+  default void exportAsItIs(int partition, long minIndex, Consumer<@Nullable Export> then) {
+    export(partition, minIndex, then);
+  }
+
+  /** The part that is about to be imported is of a stream that has come so far at its source. */
+  default void onPartOffered(int partition, EntryId streamEnd) {}
+
   /** Which rows to fetch, in the store's own terms, or null for all. */
   default byte @Nullable [] wantedPart(int partition) {
     return null;
@@ -112,6 +125,16 @@ public interface Snapshots {
     /** For a difference, the entry that the receiver must have applied. Otherwise 0. */
     default long baseIndex() {
       return 0;
+    }
+
+    /** For rows of a stream's partition, how far that stream has come, if that is known. */
+    default @Nullable EntryId streamEnd() {
+      return null;
+    }
+
+    /** If so, it can go only {@linkplain #asFiles as files}, with those places as they are. */
+    default boolean hasBadPlaces() {
+      return false;
     }
 
     /** About the size of all blocks, without ballast. */

@@ -80,6 +80,11 @@ public interface LiveState {
   /** Freezes the state after the work given so far, or gives null if it cannot. */
   void export(Consumer<Snapshots.@Nullable Export> then);
 
+  /** The same, even without rows that it has given up on. Its receiver is told of those. */
+  default void exportAsItIs(Consumer<Snapshots.@Nullable Export> then) {
+    export(then);
+  }
+
   /** The same for a {@link Snapshots#wantedPart}, which damage elsewhere does not rule out. */
   default void exportPart(byte[] part, Consumer<Snapshots.@Nullable Export> then) {
     then.accept(null);

@@ -38,6 +38,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The disk store of one loop. Its workers share the files, so their number may change freely. */
@@ -130,6 +131,7 @@ public final class RunEngine implements Engine {
       states.put(partition, shard.add(partition, stored.positions().at(i), damage));
     }
     catalog.adopt(shard, stored);
+    shard.health.adoptBadPlaces();
     if (isOpen) {
       considerMerging(shard);
     }
@@ -223,10 +225,28 @@ public final class RunEngine implements Engine {
     Shard shard = newShard(stored.partition(), stored);
     RunState imported = shard.add(stored.partition(), stored.position(), null);
     catalog.transfer(from, shard);
+    shard.health.adoptBadPlaces();
+    keepWhatIsMissingIn(stored);
     RunState old = states.put(stored.partition(), imported);
     built.accept(imported);
     eraseAll(old == null ? List.of() : List.of(old), any -> stored.position());
     considerMerging(shard);
+  }
+
+  /** The states that a copy with bad places replaces may have an earlier form of those rows. */
+  public void keepWhatIsMissingIn(StoredRuns copy) {
+    Set<Integer> flawed = new HashSet<>();
+    for (Piece piece : copy.runs().pieces()) {
+      piece.run().badPlaces.forEach(place -> place.partitions().stream().forEach(flawed::add));
+    }
+    IntStream.range(0, copy.positions().size())
+        .map(copy.positions()::partitionAt)
+        .filter(flawed::contains)
+        .mapToObj(states::get)
+        .filter(old -> old != null && old.storedPosition().index() > 0)
+        .map(old -> old.shard)
+        .distinct()
+        .forEach(shard -> catalog.setAside(shard.stored().without(each -> !flawed.contains(each))));
   }
 
   @Override

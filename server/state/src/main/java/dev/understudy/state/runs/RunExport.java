@@ -1,10 +1,12 @@
 package dev.understudy.state.runs;
 
 import dev.understudy.env.BlockingReads;
+import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.machine.PartitionMachine;
+import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.RowSource;
 import dev.understudy.state.runs.block.GroupKeys;
 import dev.understudy.state.runs.block.Item;
@@ -40,10 +42,21 @@ final class RunExport implements FrozenPartition.Holder {
   /** Null if all rows are wanted. */
   private final @Nullable Holes part;
 
+  private final Scope scope;
+
   private long estimatedBytes;
   private @Nullable GroupWalk walk;
   private boolean reading;
   private boolean closed;
+
+  /**
+   * @param part null if all rows are wanted
+   * @param hasBadPlaces whether it goes in spite of them, which it can only as files
+   */
+  record Scope(@Nullable Holes part, @Nullable Position streamEnd, boolean hasBadPlaces) {
+    static final Scope ALL = new Scope(null, null, false);
+    static final Scope AS_IT_IS = new Scope(null, null, true);
+  }
 
   /** What was made, or why it could not be. With neither, there is nothing to give. */
   private record Outcome<T>(@Nullable T value, DiskStore.@Nullable Failure failure) {
@@ -55,9 +68,9 @@ final class RunExport implements FrozenPartition.Holder {
       }
     }
 
-    void reportDamage(RunState state) {
+    void reportDamage(RunState state, Scope scope) {
       if (failure != null) {
-        state.onFailedRead("a copy", failure);
+        state.onFailedExport(failure, scope.part != null);
       }
     }
   }
@@ -66,7 +79,7 @@ final class RunExport implements FrozenPartition.Holder {
       RunEngine engine,
       RunWorker worker,
       Layers layers,
-      @Nullable Holes part,
+      Scope scope,
       Consumer<Snapshots.@Nullable Export> then) {
     long storedBytes = layers.state.storedBytes();
     worker.queue.add(
@@ -76,37 +89,42 @@ final class RunExport implements FrozenPartition.Holder {
                 () ->
                     layers.state.isClosed()
                         ? null
-                        : new RunExport(engine, worker, layers, storedBytes, part)),
+                        : new RunExport(engine, worker, layers, storedBytes, scope)),
         outcome -> {
           if (outcome.value != null) {
             engine.catalog.hold(outcome.value.runs);
           }
-          outcome.reportDamage(layers.state);
+          outcome.reportDamage(layers.state, scope);
           then.accept(outcome.value);
         });
   }
 
   /** Runs on the worker. */
   private RunExport(
-      RunEngine engine, RunWorker worker, Layers layers, long storedBytes, @Nullable Holes part) {
+      RunEngine engine, RunWorker worker, Layers layers, long storedBytes, Scope scope) {
     this.engine = engine;
     prefix = layers.prefix;
-    this.part = part == null ? null : part.under(prefix);
+    this.scope = scope;
+    part = scope.part == null ? null : scope.part.under(prefix);
     state = layers.state;
     reads = worker.readers.reads;
     layers.requireSound();
-    PartitionMachine machine = layers.machine();
+    // The ids may be what is lost. Until a machine has read them, the runs have all of the state.
+    PartitionMachine machine = scope.hasBadPlaces ? layers.machineAtHand() : layers.machine();
+    Position position =
+        machine == null
+            ? layers.stored.positions().positionOf(state.partition)
+            : machine.position();
     worker.freeze(layers);
     for (FrozenMemtable frozen : layers.frozen) {
       frozen.table().isExported = true;
       estimatedBytes += frozen.table().bytes();
     }
     runs = layers.runs;
-    byte[] ids = machine.encodeIds();
-    whole =
-        new FrozenPartition(state, machine.position(), List.of(layers.frozen), layers.stored, ids);
+    byte[] ids = machine == null ? new byte[0] : machine.encodeIds();
+    whole = new FrozenPartition(state, position, List.of(layers.frozen), layers.stored, ids);
     estimatedBytes += ids.length + storedBytes;
-    SnapshotId identity = engine.host.identity(state.partition, machine.position());
+    SnapshotId identity = engine.host.identity(state.partition, position);
     snapshot = new SnapshotWriter(identity, ids, this::giveRows);
   }
 
@@ -150,6 +168,17 @@ final class RunExport implements FrozenPartition.Holder {
   }
 
   @Override
+  public @Nullable EntryId streamEnd() {
+    Position end = scope.streamEnd;
+    return end == null ? null : new EntryId(end.term(), end.index());
+  }
+
+  @Override
+  public boolean hasBadPlaces() {
+    return scope.hasBadPlaces;
+  }
+
+  @Override
   public long estimatedBytes() {
     return estimatedBytes;
   }
@@ -171,7 +200,10 @@ final class RunExport implements FrozenPartition.Holder {
 
   @Override
   public void next(Consumer<byte @Nullable []> then, Runnable failed) {
-    if (!ready.isEmpty() || !snapshot.hasNext()) {
+    if (scope.hasBadPlaces) {
+      failed.run();
+      return;
+    } else if (!ready.isEmpty() || !snapshot.hasNext()) {
       then.accept(ready.poll());
       return;
     }
@@ -184,7 +216,7 @@ final class RunExport implements FrozenPartition.Holder {
             outcome -> {
               reading = false;
               boolean wasClosed = closed;
-              outcome.reportDamage(state);
+              outcome.reportDamage(state, scope);
               if (wasClosed) {
                 engine.catalog.release(runs);
               } else if (!closed && outcome.failure == null) {

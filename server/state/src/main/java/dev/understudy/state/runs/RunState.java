@@ -56,6 +56,7 @@ public final class RunState implements ShardedState {
   private final Runnable onReady = this::onReady;
   private StateEvents events;
   private boolean takesCalls;
+  private boolean hasFailedToMend;
   private @Nullable Donors donors;
   private @Nullable Stop toldFlaw;
   private Position durable;
@@ -326,7 +327,18 @@ public final class RunState implements ShardedState {
   @Override
   public void export(Consumer<Snapshots.@Nullable Export> then) {
     if (flaw() == null) {
-      RunExport.open(engine, worker, layers, null, then);
+      RunExport.open(engine, worker, layers, RunExport.Scope.ALL, then);
+    } else {
+      then.accept(null);
+    }
+  }
+
+  @Override
+  public void exportAsItIs(Consumer<Snapshots.@Nullable Export> then) {
+    if (flaw() == null) {
+      export(then);
+    } else if (awaited == null && !isUnreadable && health.hasGivenUpOnRows()) {
+      RunExport.open(engine, worker, layers, RunExport.Scope.AS_IT_IS, then);
     } else {
       then.accept(null);
     }
@@ -334,11 +346,30 @@ public final class RunState implements ShardedState {
 
   @Override
   public void exportPart(byte[] part, Consumer<Snapshots.@Nullable Export> then) {
+    exportRows(part, null, then);
+  }
+
+  /** The same with an {@link Snapshots.Export#streamEnd}. */
+  public void exportRows(
+      byte[] part, @Nullable Position streamEnd, Consumer<Snapshots.@Nullable Export> then) {
     if (awaited == null && !isUnreadable) {
-      RunExport.open(engine, worker, layers, Holes.CODEC.fromBytes(part), then);
+      var scope = new RunExport.Scope(Holes.CODEC.fromBytes(part), streamEnd, false);
+      RunExport.open(engine, worker, layers, scope, then);
     } else {
+      hasFailedToMend |= isUnreadable;
       then.accept(null);
     }
+  }
+
+  /** Takes whether the export was of rows that another replica lacks. */
+  void onFailedExport(DiskStore.Failure failure, boolean wasToMend) {
+    onFailedRead("a copy", failure);
+    hasFailedToMend |= wasToMend && failure instanceof BadRead read && health.isHopeless(read);
+  }
+
+  /** Whether it has been asked for rows that another replica lacks, and lacks them too. */
+  public boolean hasFailedToMend() {
+    return hasFailedToMend && (isUnreadable || flaw() != null);
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.understudy.state.runs.file.Positions;
 import dev.understudy.state.runs.file.Run;
 import dev.understudy.state.runs.file.RunBuilder;
 import dev.understudy.state.runs.file.RunList;
+import dev.understudy.state.runs.file.SharedIds;
 import dev.understudy.state.runs.file.StoredRuns;
 import dev.understudy.state.runs.file.Tier;
 import dev.understudy.state.snapshot.SnapshotReader;
@@ -82,7 +83,8 @@ public final class SnapshotBlocks implements RunImport.Blocks {
   private void addIds(RunBuilder builder) {
     if (isShared && !hasAddedIds) {
       hasAddedIds = true;
-      builder.addIds(SharedKeys.prefixOf(partition), reader.idsSoFar());
+      SharedIds ids = new SharedIds(position.index(), reader.idsSoFar());
+      builder.addIds(SharedKeys.prefixOf(partition), ids, host.events().level());
     }
   }
 

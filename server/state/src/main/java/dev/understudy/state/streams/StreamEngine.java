@@ -283,6 +283,7 @@ public final class StreamEngine implements Engine {
       requireNoHolder(stream.partitions());
       copies.forEach(runs::adopt);
     } else {
+      copies.forEach(runs::keepWhatIsMissingIn);
       old.close();
       old.partitions.replace(stream.partitions(), copies);
     }

@@ -9,6 +9,7 @@ import dev.understudy.state.runs.shipping.FileExport;
 import dev.understudy.state.runs.shipping.FrozenPartition;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ final class StreamExport implements FrozenPartition.Holder {
       RunEngine engine,
       StoredStream stream,
       List<RunState> states,
+      BiConsumer<RunState, Consumer<Snapshots.@Nullable Export>> freeze,
       Consumer<Snapshots.@Nullable Export> then) {
     StreamExport whole = new StreamExport(engine, stream);
     whole.unanswered = states.size();
@@ -39,7 +41,8 @@ final class StreamExport implements FrozenPartition.Holder {
       then.accept(whole);
     }
     for (RunState state : states) {
-      state.export(
+      freeze.accept(
+          state,
           part -> {
             if (part != null) {
               whole.parts.put(state.partition, (FrozenPartition.Holder) part);
@@ -77,6 +80,11 @@ final class StreamExport implements FrozenPartition.Holder {
   }
 
   @Override
+  public boolean hasBadPlaces() {
+    return parts.values().stream().anyMatch(Snapshots.Export::hasBadPlaces);
+  }
+
+  @Override
   public byte[] identity() {
     return stream.identity();
   }
@@ -88,6 +96,10 @@ final class StreamExport implements FrozenPartition.Holder {
 
   @Override
   public void next(Consumer<byte @Nullable []> then, Runnable failed) {
+    if (rows == null && hasBadPlaces()) {
+      failed.run();
+      return;
+    }
     rows = rows == null ? DifferenceExport.fromNothing(engine, this, this::release) : rows;
     rows.next(then, failed);
   }

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -109,6 +110,11 @@ public final class StreamState implements ShardedState {
             ? null
             : new AncestorReplay(this, unapplied, this::inherit, this::onInherited);
     appliedTerms.keySet().stream().sorted().map(partitions::get).forEach(this::takeTroubleOver);
+    // Those have come with bad places, from the store's list or in a copy.
+    partitions
+        .used()
+        .filter(state -> !state.isClosed() && state.flaw() != null)
+        .forEach(state -> flawed.add(state.partition));
   }
 
   private void takeTroubleOver(RunState state) {
@@ -427,6 +433,15 @@ public final class StreamState implements ShardedState {
   }
 
   @Override
+  public void exportAsItIs(Consumer<Snapshots.@Nullable Export> then) {
+    if (isInheriting() || !behind.isEmpty()) {
+      then.accept(null);
+    } else {
+      freeze(partitions.numbers, RunState::exportAsItIs, then);
+    }
+  }
+
+  @Override
   public void exportPart(byte[] part, Consumer<Snapshots.@Nullable Export> then) {
     PartitionRanges wanted = PartitionRepair.WANTED.fromBytes(part);
     if (ahead() == null && wanted.stream().allMatch(partitions.numbers::contains)) {
@@ -440,15 +455,23 @@ public final class StreamState implements ShardedState {
     if (isInheriting() || troubled().anyMatch(wanted::contains)) {
       then.accept(null);
     } else {
-      StreamExport.open(
-          engine,
-          StoredStream.exactlyAt(number, wanted, applied),
-          partitions
-              .used()
-              .filter(state -> state.appliedIndex() > 0 && wanted.contains(state.partition))
-              .toList(),
-          then);
+      freeze(wanted, RunState::export, then);
     }
+  }
+
+  private void freeze(
+      PartitionRanges wanted,
+      BiConsumer<RunState, Consumer<Snapshots.@Nullable Export>> each,
+      Consumer<Snapshots.@Nullable Export> then) {
+    StreamExport.open(
+        engine,
+        StoredStream.exactlyAt(number, wanted, applied),
+        partitions
+            .used()
+            .filter(state -> state.appliedIndex() > 0 && wanted.contains(state.partition))
+            .toList(),
+        each,
+        then);
   }
 
   /** Rows are fetched under their partition's number, and come with its own position. */
@@ -461,7 +484,7 @@ public final class StreamState implements ShardedState {
           position ->
               position.term() == partitions.appliedTerm(partition)
                   && position.index() <= state.appliedIndex();
-      state.mend(new Donors(donors.addresses(), isEarlierHere), fetcher);
+      state.mend(new Donors(donors.addresses(), isEarlierHere, donors.isOfThisHistory()), fetcher);
     }
   }
 

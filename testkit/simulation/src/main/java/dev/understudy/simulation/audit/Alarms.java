@@ -16,6 +16,7 @@ import dev.understudy.simulation.check.Configurations;
 import dev.understudy.simulation.check.ExpectedAvailability;
 import dev.understudy.state.SpaceGauge;
 import dev.understudy.state.calls.StoreCalls;
+import dev.understudy.state.runs.shipping.FileImport;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -35,6 +36,8 @@ final class Alarms {
   private static final String LONE_REBOOT = "goes on from one rebooted disk";
   private static final String ANOTHER_HISTORY = "a copy of another history";
 
+  private static final String DAMAGED_ROWS = "is damaged, and needs a full copy";
+
   /** A process says these of its own disk. */
   private static final List<String> OF_OWN_DAMAGE =
       List.of(
@@ -42,7 +45,7 @@ final class Alarms {
           "are damaged on disk",
           "partitions are damaged, and must be repaired",
           "this manager's directory is damaged",
-          "is damaged, and needs a full copy",
+          DAMAGED_ROWS,
           "The disk store is damaged",
           "The store is unreadable");
 
@@ -77,6 +80,12 @@ final class Alarms {
 
   boolean isExplained(Machine machine, String alarm) {
     Host host = cluster.hostOf(machine);
+    if (host != null && alarm.equals(FileImport.BAD_PLACES_ALARM)) {
+      host.hasCopiedDamage = true;
+      return cluster.nodes.stream().anyMatch(node -> node.harms.contains(Harm.DAMAGED));
+    } else if (host != null && host.hasCopiedDamage && alarm.contains(DAMAGED_ROWS)) {
+      return true;
+    }
     if (alarm.contains(GAP)
         || alarm.contains(FAILED_UPGRADE)
         || alarm.contains(StoreCalls.RERUN_ALARM)) {

@@ -19,6 +19,6 @@ public final class LostRows {
   }
 
   private static boolean isDamaged(Host host) {
-    return host.harms.contains(Harm.DAMAGED);
+    return host.harms.contains(Harm.DAMAGED) || host.hasCopiedDamage;
   }
 }

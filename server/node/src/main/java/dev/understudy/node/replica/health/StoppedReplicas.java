@@ -2,6 +2,9 @@ package dev.understudy.node.replica.health;
 
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
+import dev.understudy.node.link.PeerMessage.Fitness;
+import dev.understudy.node.replica.protocol.Backup;
+import dev.understudy.node.replica.protocol.Follower;
 import dev.understudy.node.replica.protocol.Primary;
 import dev.understudy.node.replica.protocol.Replica;
 import dev.understudy.node.replica.protocol.ReplicaHost;
@@ -54,6 +57,9 @@ public final class StoppedReplicas {
     long pauseNanos;
     long receivedBytes;
 
+    /** The attachment under which its pause has grown. */
+    @Nullable Backup attachment;
+
     Case(Replica replica) {
       this.replica = replica;
     }
@@ -92,6 +98,19 @@ public final class StoppedReplicas {
         replica.state.cancelRepair();
       }
       moveTo(known, Stage.OVER);
+      reopenDamagedFollowers(replica);
+    }
+  }
+
+  /** They count as copies, so they must not sit out a long pause now that this one is whole. */
+  private static void reopenDamagedFollowers(Replica replica) {
+    Primary primary = replica.isRemoved() ? null : replica.primary();
+    if (primary != null) {
+      for (Follower follower : primary.followers) {
+        if (follower.fitness() == Fitness.PARTLY_WHOLE) {
+          primary.onDetached(follower);
+        }
+      }
     }
   }
 
@@ -107,6 +126,10 @@ public final class StoppedReplicas {
     }
     for (Case each : List.copyOf(cases.values())) {
       review(each.replica);
+      if (each.attachment != each.replica.backup() && !Stop.isWhole(of(each.replica))) {
+        each.attachment = each.replica.backup();
+        each.pauseNanos = 0;
+      }
       long waitedNanos = nowNanos - each.sinceNanos;
       if (each.stage == Stage.OVER && waitedNanos > LONGEST_PAUSE_NANOS) {
         cases.remove(each.replica.partition);

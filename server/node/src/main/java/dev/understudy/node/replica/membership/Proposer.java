@@ -302,9 +302,9 @@ public final class Proposer {
   }
 
   /**
-   * A damaged primary gives no copy, so a replica that is damaged too would never join again, and
-   * the stream could not be divided. An absent former may be sound, and is kept only while members
-   * are missing.
+   * Beside a damaged primary no replica can become whole, so one that is damaged too must do. But
+   * an absent former may be sound, and it and the log that it needs are kept only while members are
+   * missing.
    */
   private boolean hasTheState(Follower follower) {
     if (follower.fitness() != Fitness.PARTLY_WHOLE) {
@@ -314,7 +314,8 @@ public final class Proposer {
     Stop own = StoppedReplicas.of(replica);
     return own != null
         && own.lasts()
-        && config.formers().stream().allMatch(each -> config.isHolder(each.node()));
+        && config.formers().stream()
+            .allMatch(each -> each.isLost() || config.isHolder(each.node()));
   }
 
   /**

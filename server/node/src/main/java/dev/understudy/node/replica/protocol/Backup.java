@@ -283,9 +283,7 @@ public final class Backup implements ReplicaRole {
     } else if (stop == null) {
       return Fitness.WHOLE;
     }
-    return replica.config().stream() != null
-            && stop.sparesTheRest()
-            && replica.node.parts.switchboard().level() >= Levels.FOURTH
+    return stop.sparesTheRest() && replica.node.parts.switchboard().level() >= Levels.FOURTH
         ? Fitness.PARTLY_WHOLE
         : Fitness.LOG_ONLY;
   }

@@ -7,6 +7,7 @@ import dev.understudy.state.runs.Shard;
 import dev.understudy.state.runs.block.SharedKeys;
 import dev.understudy.state.runs.file.Run;
 import dev.understudy.state.runs.file.RunBuilder;
+import dev.understudy.state.runs.file.SharedIds;
 import dev.understudy.state.runs.memtable.FrozenMemtable;
 import dev.understudy.state.runs.memtable.Memtable;
 import java.util.ArrayList;
@@ -85,7 +86,8 @@ public final class Flush extends Rewrite {
       return new GroupWalk(tables, SharedKeys.NO_PREFIX, List.of());
     }
     byte[] prefix = SharedKeys.prefixOf(newest.state().partition);
-    builder.addIds(prefix, newest.ids());
+    SharedIds ids = new SharedIds(newest.position().index(), newest.ids());
+    builder.addIds(prefix, ids, shard.engine.host.events().level());
     return new GroupWalk(tables, prefix, List.of());
   }
 

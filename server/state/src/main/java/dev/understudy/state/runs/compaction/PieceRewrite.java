@@ -62,6 +62,12 @@ public class PieceRewrite extends Rewrite {
     return this;
   }
 
+  /** Has it leave out a lone partition's request ids, since a newer run has others. */
+  public PieceRewrite withoutIds() {
+    withIds = null;
+    return this;
+  }
+
   /** The part of its range that is to be rewritten. It is asked beside the loop. */
   KeyRange choose(KeyRange range, List<StreamReader> readers) {
     return range;

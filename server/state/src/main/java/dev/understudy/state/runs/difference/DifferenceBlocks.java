@@ -23,6 +23,7 @@ import dev.understudy.state.runs.file.Positions;
 import dev.understudy.state.runs.file.Run;
 import dev.understudy.state.runs.file.RunBuilder;
 import dev.understudy.state.runs.file.RunList;
+import dev.understudy.state.runs.file.SharedIds;
 import dev.understudy.state.runs.file.StoredRuns;
 import dev.understudy.state.runs.file.StoredStream;
 import dev.understudy.state.runs.file.Tier;
@@ -49,6 +50,7 @@ public final class DifferenceBlocks implements RunImport.Blocks {
   private final PartitionRanges partitions;
   private final boolean isStream;
   private final int idWindowMillis;
+  private final int level;
 
   // These belong to the bulk worker, until the last block has been read.
   private final Map<Shard, Target> targets = new LinkedHashMap<>();
@@ -137,6 +139,7 @@ public final class DifferenceBlocks implements RunImport.Blocks {
     this.partitions = partitions;
     this.isStream = isStream;
     idWindowMillis = engine.host.settings().idWindowMillis();
+    level = engine.host.events().level();
   }
 
   @Override
@@ -287,7 +290,7 @@ public final class DifferenceBlocks implements RunImport.Blocks {
     if (group != null) {
       builder.endGroup(SharedKeys.under(prefix, group));
     } else if (isShared) {
-      builder.addIds(prefix, ids.toBytes());
+      builder.addIds(prefix, new SharedIds(endOf(partition).index(), ids.toBytes()), level);
     }
   }
 
@@ -357,7 +360,6 @@ public final class DifferenceBlocks implements RunImport.Blocks {
   public boolean expects(StoredRuns shard) {
     Positions brought = shard.positions();
     return isStream
-        && shard.isShared()
         && !shard.isEmpty()
         && IntStream.range(0, brought.size())
             .map(brought::partitionAt)

@@ -337,7 +337,8 @@ public final class Catalog {
     }
   }
 
-  void onChanged() {
+  /** The next list is to say what has changed. */
+  public void onChanged() {
     changed = true;
     if (!saving && (rest == null || !waiting.isEmpty())) {
       if (rest != null) {

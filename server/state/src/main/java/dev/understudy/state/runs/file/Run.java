@@ -17,6 +17,7 @@ import dev.understudy.state.runs.repair.BadRead;
 import dev.understudy.state.runs.repair.RunHealth;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,9 @@ public final class Run {
   /** Whether its state's {@link RunHealth} knows of a bad place in it. That is for the loop too. */
   public boolean isFlawed;
 
+  /** The loop sets them, from the fourth level on. */
+  public volatile List<BadPlace> badPlaces = List.of();
+
   /** Whether the system's cache has no room for its rows beside newer ones. Any thread may ask. */
   public volatile boolean isBeyondMemory;
 
@@ -107,7 +111,8 @@ public final class Run {
    *
    * @param shift what is added to the offsets in its pointers
    * @param salt what is added to a block's offset for its checksum
-   * @param checksum the CRC-32C of all its bytes. Runs of earlier releases have none.
+   * @param checksum the CRC-32C of all its bytes. Runs of earlier releases have none, nor have
+   *     copies of damaged ones.
    */
   public record Seal(long shift, long salt, long checksum) {
     public static final long NO_CHECKSUM = -1;
@@ -141,12 +146,25 @@ public final class Run {
   }
 
   /** The same bytes, without the marks that a shard's merges and repairs have set. */
-  Run unmarked() {
+  public Run unmarked() {
     Run same = new Run(file, start, treeBytes, rootLength, idsLength, tally, seal);
     same.throughIndex = throughIndex;
     same.savedBytes = savedBytes;
     same.isOverdue = isOverdue;
     return same;
+  }
+
+  /**
+   * What a receiver has if bytes of it were wrong or missing. Without a checksum of the whole, it
+   * is never passed on as sound.
+   */
+  public Run asDamagedCopy() {
+    Seal broken = new Seal(seal.shift, seal.salt, Seal.NO_CHECKSUM);
+    Run copy = new Run(file, start, treeBytes, rootLength, idsLength, tally, broken);
+    copy.throughIndex = throughIndex;
+    copy.savedBytes = savedBytes;
+    copy.badPlaces = badPlaces.stream().map(BadPlace::inACopy).toList();
+    return copy;
   }
 
   public long bytes() {
@@ -235,6 +253,44 @@ public final class Run {
     }
   }
 
+  /** The same, but it leaves zeros for each sector that cannot be read. */
+  public void fillWhatIsLeft(BlockingReads reads, long offset, byte[] into, int at, int length) {
+    try {
+      fill(reads, offset, into, at, length);
+    } catch (BadRead somewhere) {
+      int first = (int) (Parity.SECTOR_BYTES - offset % Parity.SECTOR_BYTES);
+      if (length <= first) {
+        Arrays.fill(into, at, at + length, (byte) 0);
+        return;
+      }
+      for (int done = 0, count = first; done < length; done += count, count = Parity.SECTOR_BYTES) {
+        fillWhatIsLeft(reads, offset + done, into, at + done, Math.min(count, length - done));
+      }
+    }
+  }
+
+  /** The failure that an earlier boot, or the source of a copy, has met there. */
+  public BadRead failureAt(BadPlace place) {
+    long offset = start + place.offset();
+    return place.isDamage()
+        ? damaged(offset, place.length())
+        : unfilled(
+            false,
+            new IOException("%s cannot be read from byte %d on".formatted(file.name, offset)),
+            offset,
+            place.length());
+  }
+
+  private BadRead damaged(long offset, int length) {
+    return new BadRead(
+        this,
+        offset,
+        length,
+        true,
+        new IOException("the block at byte " + offset + " of " + file.name + " is damaged"),
+        reads -> new StreamReader(reads).read(this, offset, length, 0));
+  }
+
   private BadRead unfilled(boolean damage, IOException cause, long offset, int length) {
     return new BadRead(
         this,
@@ -249,13 +305,7 @@ public final class Run {
   public Block checked(long offset, byte[] bytes, int at, int length) {
     int end = at + length - CHECKSUM_BYTES;
     if (Arena.getInt(bytes, end) != Checksums.placed(bytes, at, end - at, seal.salt + offset)) {
-      throw new BadRead(
-          this,
-          offset,
-          length,
-          true,
-          new IOException("the block at byte " + offset + " of " + file.name + " is damaged"),
-          reads -> new StreamReader(reads).read(this, offset, length, 0));
+      throw damaged(offset, length);
     }
     return new Block(bytes, at, end);
   }

@@ -130,8 +130,9 @@ public final class RunBuilder {
   }
 
   /** Adds the group of a partition's request ids to a shared run. */
-  public void addIds(byte[] prefix, byte[] ids) {
-    addRow(KeyRange.START, ids, 0, ids.length);
+  public void addIds(byte[] prefix, SharedIds ids, int level) {
+    byte[] value = ids.encode(level);
+    addRow(KeyRange.START, value, 0, value.length);
     endGroup(KeyBound.before(prefix));
   }
 
@@ -202,7 +203,9 @@ public final class RunBuilder {
 
   /** Returns that node's run as it lies here, or null if other bytes than its own have come. */
   public @Nullable Run endMoved(Run sent) {
-    if (runBytes() != sent.bytes() || runChecksum.getValue() != sent.seal.checksum()) {
+    boolean isSealed = sent.seal.checksum() != Run.Seal.NO_CHECKSUM || sent.badPlaces.isEmpty();
+    if (runBytes() != sent.bytes()
+        || (isSealed && runChecksum.getValue() != sent.seal.checksum())) {
       return null;
     }
     Run.Seal seal = sent.seal.movedBy(runStart - sent.start);
@@ -210,6 +213,7 @@ public final class RunBuilder {
         new Run(file, runStart, sent.treeBytes, sent.rootLength, sent.idsLength, sent.tally, seal);
     run.throughIndex = sent.throughIndex;
     run.savedBytes = sent.savedBytes;
+    run.badPlaces = sent.badPlaces;
     beginRun();
     return run;
   }

@@ -1,7 +1,9 @@
 package dev.understudy.state.runs.file;
 
+import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.Records;
 import dev.understudy.state.runs.block.KeyBound;
 import dev.understudy.state.runs.block.KeyRange;
 import java.util.ArrayList;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 
 /**
  * A shard's row in the store's list.
@@ -17,7 +20,7 @@ import java.util.function.LongFunction;
  * <pre>
  * shard    is-shared:1 positions count:var tier...
  * tier     count:var piece...
- * piece    flags:1 extent [checksum:4] [shift:signed salt:8] through:var saved:var [from to] [bytes:var]
+ * piece    flags:1 extent [checksum:4] [shift:signed salt:8] through:var saved:var [from to] [bytes:var] [bad-places]
  * extent   file:var start:var tree:var root:var ids:var rows:var deletions:var covered:var hour:signed
  * </pre>
  */
@@ -27,6 +30,9 @@ public final class ShardCodec {
   private static final int IS_MOVED = 4;
   private static final int HAS_RANGE = 8;
   private static final int IS_CUT = 16;
+  private static final int HAS_BAD_PLACES = 32;
+
+  private static final Codec<BadPlace> BAD_PLACE = Records.codec(BadPlace.class);
 
   private ShardCodec() {}
 
@@ -61,12 +67,14 @@ public final class ShardCodec {
   public static void encode(Piece piece, Encoder out) {
     Run run = piece.run();
     Run.Seal seal = run.seal;
+    List<BadPlace> badPlaces = run.badPlaces;
     int flags =
         (run.tally.hasDeletions() ? HAS_DELETIONS : 0)
             | (seal.checksum() == Run.Seal.NO_CHECKSUM ? 0 : HAS_CHECKSUM)
             | (seal.equals(Run.Seal.in(run.file, seal.checksum())) ? 0 : IS_MOVED)
             | (piece.range().isAll() ? 0 : HAS_RANGE)
-            | (piece.isCut() ? IS_CUT : 0);
+            | (piece.isCut() ? IS_CUT : 0)
+            | (badPlaces.isEmpty() ? 0 : HAS_BAD_PLACES);
     encodeExtent(run, out.putByte(flags));
     if ((flags & HAS_CHECKSUM) != 0) {
       out.putInt((int) seal.checksum());
@@ -83,6 +91,10 @@ public final class ShardCodec {
     if ((flags & IS_CUT) != 0) {
       out.putVar(piece.bytes());
     }
+    if ((flags & HAS_BAD_PLACES) != 0) {
+      out.putVar(badPlaces.size());
+      badPlaces.forEach(place -> out.putBytes(BAD_PLACE.toBytes(place)));
+    }
   }
 
   public static Piece decodePiece(Decoder in, LongFunction<RunFile> files) {
@@ -93,7 +105,12 @@ public final class ShardCodec {
     run.savedBytes = in.getVar();
     KeyRange range =
         (flags & HAS_RANGE) == 0 ? KeyRange.ALL : new KeyRange(decodeBound(in), decodeBound(in));
-    return new Piece(run, range, (flags & IS_CUT) == 0 ? run.bytes() : in.getVar());
+    long bytes = (flags & IS_CUT) == 0 ? run.bytes() : in.getVar();
+    if ((flags & HAS_BAD_PLACES) != 0) {
+      run.badPlaces =
+          Stream.generate(() -> BAD_PLACE.fromBytes(in.getBytes())).limit(in.getCount()).toList();
+    }
+    return new Piece(run, range, bytes);
   }
 
   private static Run.Seal decodeSeal(Decoder in, int flags, RunFile file) {

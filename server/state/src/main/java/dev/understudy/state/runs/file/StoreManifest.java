@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Lists every stored state. Its file has it twice, since all of them are lost with it. */
@@ -32,6 +33,9 @@ public record StoreManifest(
 
   /** It is written from the third feature level. */
   private static final int WITH_PIECES = 3;
+
+  /** It is written from the fourth, and only while a run has a {@link BadPlace}. */
+  private static final int WITH_BAD_PLACES = 4;
 
   /** Earlier releases read this one. */
   public StoreManifest(Owner owner, long nextFile, List<StoredRuns> states) {
@@ -68,7 +72,7 @@ public record StoreManifest(
   @SuppressWarnings("ByteBufferBackingArray") // A name wraps a whole array.
   public byte[] encode() {
     Encoder out = new Encoder(64 + 96 * states.size()).putInt(0);
-    out.putVar(hasPieces ? WITH_PIECES : VERSION);
+    out.putVar(!hasPieces ? VERSION : hasBadPlaces() ? WITH_BAD_PLACES : WITH_PIECES);
     owner.encode(out).putVar(nextFile).putVar(states.size());
     if (hasPieces) {
       states.forEach(state -> ShardCodec.encode(state, out));
@@ -85,6 +89,15 @@ public record StoreManifest(
     Block.INT.set(twice, 0, checksum);
     Block.INT.set(twice, half, checksum);
     return twice;
+  }
+
+  private boolean hasBadPlaces() {
+    return Stream.concat(
+            states.stream()
+                .flatMap(state -> state.runs().tiers.stream())
+                .flatMap(tier -> tier.pieces.stream()),
+            arrived.values().stream())
+        .anyMatch(piece -> !piece.run().badPlaces.isEmpty());
   }
 
   private void encodeFirstVersion(Encoder out) {
@@ -118,14 +131,10 @@ public record StoreManifest(
 
   private static StoreManifest decode(Decoder in, LongFunction<RunFile> files) {
     long version = in.getVar();
-    if (version != VERSION && version != WITH_PIECES) {
+    if (version != VERSION && version != WITH_PIECES && version != WITH_BAD_PLACES) {
       throw new IllegalStateException(
-          "the disk store has format "
-              + version
-              + ", and this build reads only "
-              + VERSION
-              + " and "
-              + WITH_PIECES);
+          "the disk store has format %d, and this build reads only %d, %d and %d"
+              .formatted(version, VERSION, WITH_PIECES, WITH_BAD_PLACES));
     }
     Owner owner = Owner.decode(in);
     long nextFile = in.getVar();

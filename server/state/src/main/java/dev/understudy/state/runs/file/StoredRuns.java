@@ -55,12 +55,17 @@ public record StoredRuns(Positions positions, boolean isShared, RunList runs) {
       Run newest = runs.withIds();
       return newest == null ? new byte[0] : newest.ids(source);
     }
+    return sharedIdsOf(partition, runs, source).ids();
+  }
+
+  /** The newest that those runs have of a partition. It reads too. */
+  public static SharedIds sharedIdsOf(int partition, RunList runs, BlockSource source) {
     KeyBound group = SharedKeys.startOf(partition);
     Item found = new Item();
     for (Run run : runs.covering(group)) {
       if (run.find(run.root(source), group, source, found)
           && run.find(Block.inside(found), KeyRange.START, source, found)) {
-        return found.value();
+        return SharedIds.decode(found.value());
       }
     }
     throw new DiskStore.Failure(true, new IOException("no run has its request ids"));

@@ -1,9 +1,11 @@
 package dev.understudy.state.runs.repair;
 
 import dev.understudy.env.BlockingReads;
+import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.runs.block.KeyRange;
+import dev.understudy.state.runs.file.BadPlace;
 import dev.understudy.state.runs.file.Parity;
 import dev.understudy.state.runs.file.Positions;
 import dev.understudy.state.runs.file.Run;
@@ -45,6 +47,10 @@ final class BadRead extends DiskStore.Failure {
   public BadRead ofIds(int partition, Position position) {
     sharedIds = Positions.of(partition, position);
     return this;
+  }
+
+  BadPlace place(PartitionRanges needing) {
+    return new BadPlace(offset - run.start, length, isDamage(), needing);
   }
 
   public boolean isOfIds() {

@@ -3,13 +3,18 @@ package dev.understudy.state.runs.repair;
 import dev.understudy.env.BlockingReads;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
+import dev.understudy.protocol.PartitionRanges;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.Stop;
 import dev.understudy.state.runs.RunEngine;
 import dev.understudy.state.runs.RunState;
 import dev.understudy.state.runs.Shard;
 import dev.understudy.state.runs.block.SharedKeys;
+import dev.understudy.state.runs.file.BadPlace;
 import dev.understudy.state.runs.file.Parity;
+import dev.understudy.state.runs.file.Piece;
+import dev.understudy.state.runs.file.Run;
 import dev.understudy.state.runs.file.RunFile;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -60,6 +65,9 @@ public final class RunHealth {
 
     int tries;
 
+    /** Whether it is one of its run's {@link Run#badPlaces}. */
+    boolean isListed;
+
     Flaw(BadRead read, String reason) {
       this.read = read;
       this.reason = reason;
@@ -75,6 +83,25 @@ public final class RunHealth {
   public RunHealth(RunEngine engine, Shard shard) {
     this.engine = engine;
     this.shard = shard;
+  }
+
+  /** Takes the places that the shard's runs have come with. Nobody is told before the first try. */
+  public void adoptBadPlaces() {
+    for (Piece piece : shard.runs().pieces()) {
+      for (BadPlace place : piece.run().badPlaces) {
+        BadRead read = piece.run().failureAt(place);
+        Flaw flaw = flawOf(read, "its list says that " + read.getMessage());
+        place.partitions().stream().forEach(flaw.partitions::set);
+        flaw.isListed = true;
+      }
+    }
+    stop = worstOf(flaws.stream());
+  }
+
+  /** Whether a copy would have to go without some rows, and can say so to its receiver. */
+  public boolean hasGivenUpOnRows() {
+    return mostTries >= QUICK_TRIES
+        && flaws.stream().noneMatch(flaw -> flaw.read.run.badPlaces.isEmpty());
   }
 
   /** The worst of any partition. */
@@ -176,7 +203,9 @@ public final class RunHealth {
             // The first may have raced with another shard's, which restored the same sector.
             flaw.read.run.isBeyondMending = mends && flaw.tries > 0;
             flaw.tries++;
-
+            flaw.isListed |=
+                flaw.tries >= QUICK_TRIES && engine.host.events().level() >= Levels.FOURTH;
+            list(flaw.read.run);
             env.schedule(
                 flaw.tries >= QUICK_TRIES ? LONG_PAUSE_NANOS : PAUSE_NANOS, () -> tryAgain(flaw));
             review();
@@ -184,6 +213,18 @@ public final class RunHealth {
             forget(flaw);
           }
         });
+  }
+
+  private void list(Run run) {
+    List<BadPlace> places =
+        flaws.stream()
+            .filter(flaw -> flaw.read.run == run && flaw.isListed && !flaw.partitions.isEmpty())
+            .map(flaw -> flaw.read.place(PartitionRanges.of(flaw.partitions.stream().toArray())))
+            .toList();
+    if (!places.equals(run.badPlaces) && shard.uses(run)) {
+      run.badPlaces = places;
+      engine.catalog.onChanged();
+    }
   }
 
   private boolean takesAny(RunFile file, List<Parity.Sector> restored) {
@@ -223,6 +264,7 @@ public final class RunHealth {
 
   private void forget(Flaw flaw) {
     flaws.remove(flaw);
+    list(flaw.read.run);
     if (flaws.stream().noneMatch(other -> other.read.run == flaw.read.run)) {
       flaw.read.run.isBeyondMending = false;
       flaw.read.run.isFlawed = false;

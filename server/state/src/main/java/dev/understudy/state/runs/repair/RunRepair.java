@@ -1,8 +1,11 @@
 package dev.understudy.state.runs.repair;
 
+import dev.understudy.env.BlockingReads;
 import dev.understudy.env.Completion;
 import dev.understudy.env.Disk.Lane;
 import dev.understudy.env.Environment;
+import dev.understudy.protocol.EntryId;
+import dev.understudy.state.DiskStore;
 import dev.understudy.state.Donors;
 import dev.understudy.state.copy.Copies;
 import dev.understudy.state.copy.Snapshots;
@@ -12,17 +15,20 @@ import dev.understudy.state.runs.RunImport;
 import dev.understudy.state.runs.RunState;
 import dev.understudy.state.runs.Shard;
 import dev.understudy.state.runs.block.KeyRange;
+import dev.understudy.state.runs.block.StreamReader;
 import dev.understudy.state.runs.compaction.PieceRewrite;
 import dev.understudy.state.runs.compaction.RewriteWriter;
 import dev.understudy.state.runs.file.Piece;
 import dev.understudy.state.runs.file.Run;
 import dev.understudy.state.runs.file.RunBuilder;
 import dev.understudy.state.runs.file.RunList;
+import dev.understudy.state.runs.file.StoredRuns;
 import dev.understudy.state.runs.file.Tier;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +54,9 @@ public final class RunRepair implements Snapshots {
   private @Nullable Loss loss;
   private @Nullable Patch patch;
   private long progressNanos;
+
+  /** What the source of the last offer has said of its stream, until that is imported. */
+  private @Nullable Position streamEnd;
 
   /** Whether another thread reads the runs. */
   private boolean isAtWork;
@@ -98,10 +107,15 @@ public final class RunRepair implements Snapshots {
     }
     if (!holes.inside(shard.stored().prefixOf(state.partition)).all().isEmpty()) {
       loss = new Loss(state, donors, holes);
-      // A shared run does not say how far each of its partitions goes.
-      long minIndex =
-          shard.isShared ? state.storedPosition().index() : runs.tiers.get(0).throughIndex();
-      copies.receive(state.partition, minIndex, donors.addresses(), true, () -> {});
+      long storedIndex = state.storedPosition().index();
+      BlockingReads reads = env.disk().blockingReads();
+      isAtWork = true;
+      env.offloadRead(
+          () -> throughIndex(state.partition, reads).orElse(storedIndex),
+          minIndex -> {
+            isAtWork = false;
+            copies.receive(state.partition, minIndex, donors.addresses(), true, () -> {});
+          });
     } else if (shard.isShared
         && runs.tiers.size()
             == shard.runs().tiers.stream()
@@ -109,6 +123,20 @@ public final class RunRepair implements Snapshots {
                 .count()) {
       // Every flawed run has been searched.
       shard.health.onMended(state);
+    }
+  }
+
+  /** The entry after which the layers above hold every change, if the runs say. It may read. */
+  private OptionalLong throughIndex(int partition, BlockingReads reads) {
+    if (!shard.isShared) {
+      return OptionalLong.of(runs.tiers.get(0).throughIndex());
+    }
+    try {
+      long index =
+          StoredRuns.sharedIdsOf(partition, runs, new StreamReader(reads, 0)).throughIndex();
+      return index == 0 ? OptionalLong.empty() : OptionalLong.of(index);
+    } catch (DiskStore.Failure inAHole) {
+      return OptionalLong.empty();
     }
   }
 
@@ -152,18 +180,32 @@ public final class RunRepair implements Snapshots {
   }
 
   @Override
+  public void onPartOffered(int partition, EntryId end) {
+    streamEnd = new Position(end.index(), end.term());
+  }
+
+  @Override
   public Import startImport(int partition, long index, long term) {
     Position position = new Position(index, term);
+    Position ofStream = streamEnd;
+    streamEnd = null;
     return RunImport.ofPartition(
         engine,
         partition,
         position,
         shard.isShared,
-        (from, made, done) -> onFetched(from, position, made.runs(), done));
+        (from, made, done) -> onFetched(from, position, ofStream, made.runs(), done));
   }
 
-  private void onFetched(RunImport from, Position position, RunList rows, Completion done) {
-    if (!Objects.requireNonNull(loss).donors.isOfThisHistory().test(position)) {
+  private void onFetched(
+      RunImport from,
+      Position position,
+      @Nullable Position ofStream,
+      RunList rows,
+      Completion done) {
+    Donors donors = Objects.requireNonNull(loss).donors;
+    if (!donors.isOfThisHistory().test(position)
+        && (ofStream == null || !donors.isOfThisStream().test(ofStream))) {
       done.onComplete(new IOException("its state may have writes that were given up"));
       return;
     }

@@ -78,7 +78,8 @@ public final class FileExport implements Snapshots.Export {
 
   /**
    * Does {@link Snapshots.Export#asFiles} for an export of those partitions, in ascending order.
-   * Small states go as rows, which merges them, and so do runs of earlier releases.
+   * Small states go as rows, which merges them, and so do runs of earlier releases, unless there
+   * are bad places.
    *
    * @param identity what the receiver must expect
    * @param isShared whether it expects shared runs
@@ -95,12 +96,14 @@ public final class FileExport implements Snapshots.Export {
       List<Object> same = List.of(each.state().shard, each.stored().runs());
       shards.computeIfAbsent(same, none -> new ArrayList<>()).add(each);
     }
-    if (frozen.isEmpty()
-        || !shards.values().stream().allMatch(each -> canShip(each.get(0).stored(), isShared))) {
+    if (frozen.isEmpty()) {
       return null;
     }
     RunEngine engine = frozen.get(0).state().shard.engine;
-    if (MergeRule.isSmall(rows.estimatedBytes(), engine.pieceBytes())) {
+    if (!rows.hasBadPlaces()
+        && (MergeRule.isSmall(rows.estimatedBytes(), engine.pieceBytes())
+            || !shards.values().stream()
+                .allMatch(each -> canShip(each.get(0).stored(), isShared)))) {
       return null;
     }
     FileExport export = new FileExport(engine, rows, atHand);
@@ -129,7 +132,7 @@ public final class FileExport implements Snapshots.Export {
     RunList runs = members.get(0).stored().without(partition -> !wanted.contains(partition)).runs();
     for (int i = runs.tiers.size() - 1; i >= 0; i--) {
       boolean isLowest = i == runs.tiers.size() - 1;
-      runs.tiers.get(i).pieces.forEach(piece -> addPiece(shard, piece, isLowest));
+      runs.tiers.get(i).pieces.forEach(piece -> addPiece(shard, runs, piece, isLowest));
       add(Shipped.TIER.begin());
     }
     if (!memtables.isEmpty()) {
@@ -147,7 +150,7 @@ public final class FileExport implements Snapshots.Export {
     add(end);
   }
 
-  private void addPiece(Shard shard, Piece piece, boolean isLowest) {
+  private void addPiece(Shard shard, RunList all, Piece piece, boolean isLowest) {
     // Its row in this node's list says which bytes it has, and which of them count.
     Encoder name = engine.host.events().owner().encode(new Encoder(64));
     ShardCodec.encode(piece, name);
@@ -156,15 +159,21 @@ public final class FileExport implements Snapshots.Export {
       return;
     }
     add(Shipped.RUN.begin().putBytes(name.toBytes()).putVar(piece.bytes()));
-    if (!piece.isCut() && !piece.run().isSuspect) {
-      parts.add(new Whole(piece));
+    Run run = piece.run();
+    if (rows.hasBadPlaces() && !run.badPlaces.isEmpty()) {
+      parts.add(new Whole(piece, run.asDamagedCopy()));
+      return;
+    } else if (!piece.isCut() && !run.isSuspect && run.seal.checksum() != Run.Seal.NO_CHECKSUM) {
+      parts.add(new Whole(piece, null));
       return;
     }
     RunList alone = new RunList(List.of(new Tier(List.of(piece))));
     var style = new RunBuilder.Style(isLowest, engine.compresses(alone.tiers, isLowest), null);
     PieceRewrite rewrite =
         new PieceRewrite(shard, alone, piece.range(), Long.MAX_VALUE, style, engine.hour());
-    parts.add(new Rebuilt(shard, rewrite, () -> rewrite.made));
+    parts.add(
+        new Rebuilt(
+            shard, run == all.withIds() ? rewrite : rewrite.withoutIds(), () -> rewrite.made));
   }
 
   private void add(Encoder block) {
@@ -203,8 +212,12 @@ public final class FileExport implements Snapshots.Export {
     private long offset;
     private boolean hasEnded;
 
-    Whole(Piece piece) {
+    /** What arrives if bytes are wrong or missing, or null if the copy is then to fail. */
+    private final @Nullable Run damaged;
+
+    Whole(Piece piece, @Nullable Run damaged) {
       this.piece = piece;
+      this.damaged = damaged;
       run = piece.run();
       offset = run.start;
     }
@@ -212,18 +225,31 @@ public final class FileExport implements Snapshots.Export {
     @Override
     public byte @Nullable [] next() {
       if (offset == run.end()) {
-        byte[] end = hasEnded ? null : describe(piece);
+        byte[] end = hasEnded ? null : describe(sent());
         hasEnded = true;
         return end;
       }
       byte[] block = roomFor(run.end() - offset);
-      run.fill(reads, offset, block, 1, block.length - 1);
+      if (damaged == null) {
+        run.fill(reads, offset, block, 1, block.length - 1);
+      } else {
+        run.fillWhatIsLeft(reads, offset, block, 1, block.length - 1);
+      }
       checksum.update(block, 1, block.length - 1);
       offset += block.length - 1;
-      if (offset == run.end() && checksum.getValue() != run.seal.checksum()) {
+      if (offset == run.end() && !isSound() && damaged == null) {
         throw new DiskStore.Failure(true, new IOException(run.file.name + " fails its checksum"));
       }
       return block;
+    }
+
+    private boolean isSound() {
+      return checksum.getValue() == run.seal.checksum();
+    }
+
+    private Piece sent() {
+      Run arrives = damaged == null || isSound() ? run.unmarked() : damaged;
+      return new Piece(arrives, piece.range(), piece.bytes());
     }
 
     @Override

@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * whole outlasts the attempt among the {@link ArrivedPieces}. It is for the loop.
  */
 public final class FileImport {
+  public static final String BAD_PLACES_ALARM =
+      "A copy has come without some rows, which its source cannot read.";
+
   private final RunEngine engine;
   private final Environment env;
   private final byte[] identity;
@@ -144,7 +147,7 @@ public final class FileImport {
       throw new MalformedException("a run is not as its sender has it");
     }
     runName = null;
-    Piece piece = new Piece(run, sent.range());
+    Piece piece = new Piece(run, sent.range(), sent.bytes());
     addPiece(piece);
     if (name.length > 0) {
       unsynced.put(ByteBuffer.wrap(name), piece);
@@ -194,6 +197,11 @@ public final class FileImport {
   /** Gives the shards once their runs are synced. They are held until it is closed. */
   public void finish(Consumer<List<StoredRuns>> then, Completion failed) {
     if (hasEnd) {
+      if (shards.stream()
+          .flatMap(shard -> shard.runs().pieces().stream())
+          .anyMatch(piece -> !piece.run().badPlaces.isEmpty())) {
+        env.log(Environment.Level.ALARM, BAD_PLACES_ALARM);
+      }
       endFile(Completion.orFail(() -> then.accept(shards), failed));
     } else {
       failed.onComplete(new IOException("the copy ends early"));
