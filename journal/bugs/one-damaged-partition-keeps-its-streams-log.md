@@ -15,6 +15,6 @@
 
 **Cost.** Nothing while no partition is damaged. A cluster without `regroup` can now meet a regrouping, and what it has divided stays so. The parent's log stays until the damaged partition goes on. The model does not cover a division beside learners.
 
-**What is left** is in [the design](../lost-rows.md): the damaged partition itself, and a stream whose state is on one member.
+**What is left** is in [the design](../lost-rows.md): a partition that has stopped on a stream's last member.
 
 **Tests.** In `DamagedStreamsTest`, `idsThatEveryMemberHasLostKeepNoOtherPartitionFromBeingTrimmedOrCopied` and `aNewDiskGetsTheOtherPartitionsThoughItsCopyIsTheFirstToMeetTheDamage`. Also `RegroupingTest.aPartitionThatIsDamagedOnEveryMemberIsDividedOut`, and `leads/one-damaged-partition-keeps-its-streams-log-for-ever`.
