@@ -75,6 +75,10 @@ final class LoggedPartition implements PartitionLog {
   long unreadFromIndex;
 
   long unreadIndex;
+
+  /** Whether somebody waits for those entries who would do with a checkpoint past them. */
+  boolean isUnreadAskedFor;
+
   int failedReads;
 
   @Nullable EntryId endBeforeDamage;
@@ -261,6 +265,7 @@ final class LoggedPartition implements PartitionLog {
       @Nullable SharedLogRange sharedLogRange,
       Consumer<List<Entries>> then) {
     if (fromIndex <= unreadIndex()) {
+      isUnreadAskedFor = true;
       // Whoever asks will ask again at once.
       log.env.schedule(SharedLog.RETRY_NANOS, () -> then.accept(List.of()));
     } else {
@@ -312,8 +317,13 @@ final class LoggedPartition implements PartitionLog {
     }
   }
 
+  /** A log that keeps all may be their only copy, and the error may pass. */
+  boolean mayDropUnread() {
+    return unreadIndex() != 0 && (!keepsAll || isUnreadAskedFor);
+  }
+
   void dropUnreadIfCheckpointed() {
-    if (unreadIndex() != 0 && unreadIndex <= checkpointedIndex) {
+    if (mayDropUnread() && unreadIndex <= checkpointedIndex) {
       raiseBase(unreadIndex);
       reshape();
     }

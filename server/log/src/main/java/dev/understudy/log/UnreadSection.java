@@ -31,6 +31,7 @@ final class UnreadSection {
                 first, last, partition.number & ~LoggedPartition.SHELF, failure.getMessage()));
     if (partition.unreadIndex() == 0) {
       partition.unreadFromIndex = first;
+      partition.isUnreadAskedFor = false;
       log.env.schedule(PAUSE_NANOS, new UnreadSection(log, partition)::readAgain);
     }
     partition.unreadIndex = last;
@@ -64,7 +65,7 @@ final class UnreadSection {
 
   private void onStillUnread() {
     partition.dropUnreadIfCheckpointed();
-    if (partition.unreadIndex() != 0
+    if (partition.mayDropUnread()
         && !partition.isShelved()
         && log.listener.hasApplied(partition.number, partition.unreadIndex())) {
       log.listener.onCheckpointWanted(partition.number);

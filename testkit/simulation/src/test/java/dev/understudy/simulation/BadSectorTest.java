@@ -289,10 +289,12 @@ class BadSectorTest {
   }
 
   private static void failSectorWith(Story story, int node, String text) {
-    story.cluster.nodes.get(node).mayHalt = true;
-    story.harms.onHarm(story.node(node), Monitor.Harm.DAMAGED);
-    Drive drive = story.node(node).drive();
-    for (String name : drive.list().subMap("log-", "log.").keySet()) {
+    Host host = story.cluster.node(node);
+    host.mayHalt = true;
+    story.harms.onHarm(story.cluster.machine(node), Monitor.Harm.DAMAGED);
+    Drive drive = story.cluster.machine(node).drive();
+    for (String name :
+        drive.list().keySet().stream().filter(each -> each.contains("log-")).toList()) {
       int at = new String(drive.read(name), StandardCharsets.ISO_8859_1).indexOf(text);
       if (at >= 0) {
         drive.failSector(name, at);
@@ -302,10 +304,15 @@ class BadSectorTest {
 
   /** Gives what was saved. The write in the bad sector is then in an older file. */
   private static List<String> writeAroundABadSector(Story story) {
+    List<String> saved = writeAround(story);
+    failSectorWith(story, story.primary(), "in the sector");
+    return saved;
+  }
+
+  private static List<String> writeAround(Story story) {
     IntStream.range(0, 10).forEach(i -> story.client.append(i + "x".repeat(1000)));
     story.client.append("in the sector");
     IntStream.range(0, 40).forEach(i -> story.client.append(i + "y".repeat(4000)));
-    failSectorWith(story, story.primary(), "in the sector");
     return story.client.bodies();
   }
 
@@ -325,6 +332,47 @@ class BadSectorTest {
       assertEquals(0, story.count(Seen.copyReceived()));
       story.wipe(primary);
       assertEquals(saved, story.client.bodies());
+    }
+  }
+
+  @Test
+  void aNewLogKeeperFetchesTheEarlierWritesOnceTheErrorHasPassed() {
+    try (Story story = new Story(1)) {
+      int last = story.primary();
+      int older = story.backups().get(0);
+      story.backups().forEach(node -> story.stop(node, Machine::kill));
+      writeAroundABadSector(story);
+      LogKeeperTest.wipe(story.cluster.node(story.logKeeper()));
+      story.client.append("beside another");
+      story.run(ofSeconds(20));
+
+      story.node(last).drive().heal();
+      story.run(ofSeconds(10));
+
+      List<String> saved = story.client.bodies();
+      story.wipe(last);
+      story.start(older);
+      assertEquals(saved, story.client.bodies());
+    }
+  }
+
+  @Test
+  void recoverKeepsWhatALogKeeperCanStillRead() {
+    try (Story story = new Story(1)) {
+      int last = story.primary();
+      List<Integer> older = story.backups();
+      older.forEach(node -> story.stop(node, Machine::kill));
+      List<String> saved = writeAround(story);
+      failSectorWith(story, story.logKeeper(), "in the sector");
+      story.wipe(last);
+      older.forEach(story::start);
+      story.run(ofSeconds(30));
+
+      new StoryOperator(story).recover();
+
+      List<String> kept = story.client.bodies();
+      assertTrue(!kept.isEmpty() && kept.size() <= saved.indexOf("in the sector"), kept::toString);
+      assertEquals(saved.subList(0, kept.size()), kept);
     }
   }
 

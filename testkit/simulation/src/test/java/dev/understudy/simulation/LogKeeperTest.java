@@ -717,7 +717,7 @@ class LogKeeperTest {
     return backups;
   }
 
-  private static void wipe(Host manager) {
+  static void wipe(Host manager) {
     manager.mayHalt = true;
     manager.damaged = true;
     manager.hold(Machine::wipe);

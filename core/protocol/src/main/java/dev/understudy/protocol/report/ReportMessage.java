@@ -380,6 +380,7 @@ public sealed interface ReportMessage {
    * @param stored the configuration that it keeps with the log
    * @param revocable how many of those last entries it could give up for a later term's
    * @param remnant what it holds of the same partitions under other numbers
+   * @param unreadIndex its log gives no entry through this one, or 0 if it gives all
    */
   record Holding(
       int partition,
@@ -389,7 +390,8 @@ public sealed interface ReportMessage {
       @Nullable LogSummary log,
       @Nullable Config stored,
       long revocable,
-      @Nullable Remnant remnant)
+      @Nullable Remnant remnant,
+      long unreadIndex)
       implements ReportMessage {}
 
   /** Asks for {@link Loads}. It needs level 3. */

@@ -42,7 +42,7 @@ record RecoverableReach(
         List<LogSummary> all =
             holdings.values().stream().map(Holding::log).filter(Objects::nonNull).toList();
         long common = ownLog.commonIndex(log.tracedBackTo(ownLog, all));
-        if (common >= 0 && common >= end.index() - own.revocable()) {
+        if (common >= other.getValue().unreadIndex() && common >= end.index() - own.revocable()) {
           best = new RecoverableReach(host, end, other.getKey(), last, common < end.index());
         }
       }

@@ -368,7 +368,7 @@ public final class ManagerSession implements Managers {
   private ReportMessage.Holding holding(int partition) {
     Remnant remnant = state.regrouper().remnantOf(partition);
     if (!log.holds(partition)) {
-      return new ReportMessage.Holding(partition, false, 0, 0, null, null, 0, remnant);
+      return new ReportMessage.Holding(partition, false, 0, 0, null, null, 0, remnant, 0);
     }
     Position end = state.replicated(partition).recoverableEnd();
     byte[] note = log.partition(partition).note();
@@ -383,7 +383,8 @@ public final class ManagerSession implements Managers {
         log.partition(partition).isDamaged() ? null : log.partition(partition).summary(),
         StoredConfig.in(note),
         end == null ? 0 : Math.max(0, end.index() - settled),
-        remnant);
+        remnant,
+        log.partition(partition).unreadIndex());
   }
 
   /** What one manager says. */

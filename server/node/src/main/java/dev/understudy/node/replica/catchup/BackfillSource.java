@@ -16,6 +16,8 @@ final class BackfillSource implements CatchUps.GapSource, CatchUpPacer.Sender {
   /** An answer is one message, and this leaves its frame room for the largest entry. */
   private static final int MOST_ANSWER_BYTES = 4 << 20;
 
+  private static final long UNREAD_PAUSE_NANOS = 1_000_000_000L;
+
   private final CatchUpPacer pacer;
   private final Replica replica;
   private final PartitionLog log;
@@ -35,7 +37,15 @@ final class BackfillSource implements CatchUps.GapSource, CatchUpPacer.Sender {
   public void onLacks(PeerMessage.Lacks question) {
     nextIndex = log.summary().commonIndex(question.shelf()) + 1;
     throughIndex = question.throughIndex();
-    if (hasWhatIsLacked()) {
+    askForATurn();
+  }
+
+  private void askForATurn() {
+    if (closed) {
+      return;
+    } else if (awaitsUnreadEntries()) {
+      replica.node.parts.env().schedule(UNREAD_PAUSE_NANOS, this::askForATurn);
+    } else if (hasWhatIsLacked()) {
       pacer.join(this, log.placeOf(nextIndex));
     } else {
       answer(List.of());
@@ -44,6 +54,11 @@ final class BackfillSource implements CatchUps.GapSource, CatchUpPacer.Sender {
 
   private boolean hasWhatIsLacked() {
     return nextIndex > log.baseIndex() && nextIndex <= Math.min(throughIndex, log.lastIndex());
+  }
+
+  /** A node would take a copy instead. A log keeper cannot, so it waits for the error to pass. */
+  private boolean awaitsUnreadEntries() {
+    return link.remote().isLogKeeper() && hasWhatIsLacked() && nextIndex <= log.unreadIndex();
   }
 
   @Override
@@ -57,6 +72,10 @@ final class BackfillSource implements CatchUps.GapSource, CatchUpPacer.Sender {
 
   private void answer(List<Entries> read) {
     if (closed) {
+      return;
+    } else if (read.isEmpty() && awaitsUnreadEntries()) {
+      pacer.leave(this);
+      askForATurn();
       return;
     }
     List<Entries> runs = new ArrayList<>(read.size());

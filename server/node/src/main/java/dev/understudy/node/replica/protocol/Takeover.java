@@ -12,7 +12,9 @@ import dev.understudy.protocol.Standing;
 import dev.understudy.protocol.report.ReportMessage.Fetching;
 import dev.understudy.protocol.wire.Encoder;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,12 +27,19 @@ final class Takeover {
 
   private static final long LATELY_NANOS = 2_000_000_000L;
 
+  /** A log that has changed gives one empty answer, and one that cannot be read goes on so. */
+  private static final int MOST_EMPTY_ANSWERS = 10;
+
   private final Primary primary;
   private final Replica replica;
   private final PartitionLog log;
   private final boolean yields;
   private @Nullable Fetch fetch;
   private long fetchCountsUntilNanos;
+
+  /** By node, since entries last came. */
+  private final Map<Integer, Integer> emptyAnswers = new HashMap<>(0);
+
   private long lackedEntries;
 
   /** Since when it has lacked what nobody in reach can give, on the awake clock. */
@@ -175,7 +184,9 @@ final class Takeover {
     }
     for (Follower holder : primary.followers) {
       long through = isAtHand(holder) ? holder.opened().log().commonIndex(history) : -1;
-      if (through > common && holder.opened().log().baseIndex() <= common) {
+      if (through > common
+          && holder.opened().log().baseIndex() <= common
+          && emptyAnswers.getOrDefault(holder.member.node(), 0) < MOST_EMPTY_ANSWERS) {
         replica.node.parts.env().reached("primary adopts a better log");
         fetch = new Fetch(holder, through);
         lackingSince = Long.MAX_VALUE;
@@ -256,7 +267,8 @@ final class Takeover {
     long through = fetch.throughIndex;
     fetch = null;
     if (entries.isEmpty() || entries.get(0).index() != log.lastIndex() + 1) {
-      // Its log has changed since it described it.
+      // Its log has changed since it described it, or cannot be read.
+      emptyAnswers.merge(from.member.node(), 1, Integer::sum);
       primary.onDetached(from);
     } else if (replica.node.isLogFull()
         && entries.get(entries.size() - 1).weightBytes() >= Encoder.SHARED_BYTES) {
@@ -264,6 +276,7 @@ final class Takeover {
       primary.onDetached(from);
     } else {
       entries.stream().filter(entry -> entry.index() <= through).forEach(log::append);
+      emptyAnswers.clear();
       fetchCountsUntilNanos = replica.node.parts.env().nanos() + LATELY_NANOS;
       lackedEntries = through - log.lastIndex();
     }
