@@ -27,6 +27,6 @@ A partition with such rows gave no copy, so it stayed on the disks that it had, 
 - **Dividing out stays.** A partition that has lost its request ids, or rows that applying needs, stops applying. Its stream then cannot be trimmed or copied, and only a division frees it. That needs two members with the state. Giving the ids up unasked could run a write twice. Also, a repair asks for all damaged partitions of a stream at once, so one lost for good would bar the others'.
 - **Backups** hold rows, and not runs. One with holes would replace the last that has those rows, and a restore would have to obey a mark. So such a partition still gives none.
 - **A flawed tier is never merged,** nor are those under it. Their dead rows stay.
-- **A lost root** stops all partitions of its shard ([why](bugs/damaged-root-is-never-mended.md)).
+- **The loss of both roots** of a shared run stops all partitions of its shard ([why](bugs/damaged-root-is-never-mended.md)).
 
-Nothing changes on the write path, but that a flush copies a shared partition's ids once more, and adds about ten bytes to them. That was not timed.
+Nothing changes on the write path, but that a flush copies a shared partition's ids once more, and adds about ten bytes to them. A shared run is longer by its root, mostly under 1 KB. Neither was timed.

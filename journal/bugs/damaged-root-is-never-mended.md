@@ -10,12 +10,12 @@
 
 **Fix.** The list has each piece's range, so a lost root makes one hole of each of its run's pieces, and the rewrite leaves those pieces unread. The peer must have reached the run's last entry, as for any hole, so it brings back no old value.
 
-**What is left.** A shard's partitions share each root. If no peer has their rows and parity does not help, all of them stop.
+**What is left.** A shard's partitions share each root. From level 4 a shared run has it twice, which outlasts wrong bits in one where parity does not help. If both are lost and no peer has the rows, all of its partitions stop.
 
 | Option for that | Why not |
 |---|---|
-| A second root behind the first | It lies in the same sector, and parity already mends one sector. |
+| The second root in a sector of its own | The first one's sector also has the blocks just under it, which lead to most of the run. |
 | The roots in the list | The list is replaced whole, and would grow by up to a kilobyte for each piece. |
 | Finding the blocks again by their checksums | Nothing tells a block of groups from one of rows, and a small run has its rows in the root. |
 
-**Tests.** `DamagedRowsTest.aLostRootIsMadeGoodByAPeerThatWaitsForACopy` and `store/damaged-end-of-a-run-is-never-mended`. `DamagedStreamsTest.soDoesTheEndOfAFile` is expected to fail.
+**Tests.** `DamagedRowsTest.aLostRootIsMadeGoodByAPeerThatWaitsForACopy` and `store/damaged-end-of-a-run-is-never-mended`. `DamagedStreamsTest.oneBadRootStopsNone` shows the second root, and `soDoesTheEndOfAFile` is expected to fail.

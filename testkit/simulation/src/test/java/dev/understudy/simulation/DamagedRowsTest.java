@@ -11,18 +11,27 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.Monitor;
+import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Environment.Level;
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.node.link.PeerMessage;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.wire.Levels;
+import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.simulation.audit.LostRows;
+import dev.understudy.simulation.audit.StateReader;
+import dev.understudy.state.copy.Copies;
+import dev.understudy.state.copy.CopySettings;
 import dev.understudy.state.runs.StoreFiles;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -323,6 +332,29 @@ class DamagedRowsTest {
         story.awaitWhole(3);
       }
       assertOnlyLost(story, HIT, unreadable);
+    }
+  }
+
+  /** A backup fetches a partition's rows as this does. */
+  @Test
+  @ExpectedToFail(value = "rows go all or none", with = "still waiting", at = "await")
+  void theOtherRowsCanBeBackedUp() {
+    try (Story story = storyWithColdRows()) {
+      NODES.forEach(node -> spoil(story, node, HIT, false));
+      story.run(ofSeconds(150));
+      Environment env = story.world.add("backup").start();
+      AtomicBoolean isRead = new AtomicBoolean();
+      Copies copies =
+          new Copies(
+              env,
+              new Switchboard(env, 0, Member.NOBODY),
+              new StateReader((state, partition) -> {}),
+              CopySettings.DEFAULTS,
+              0,
+              Observer.NONE);
+      List<Address> primary = List.of(story.node(story.primary()).address());
+      env.schedule(0, () -> copies.receive(0, 1, () -> primary, true, () -> isRead.set(true)));
+      story.await(isRead::get);
     }
   }
 

@@ -15,9 +15,10 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,7 +110,7 @@ class DamagedStreamsTest {
   @Test
   void requestIdsThatTheLastMemberHasLostStopOnlyTheirPartition() {
     // The first block of a file has the ids of its lowest partition.
-    assertFewPartitionsStop(length -> 10);
+    assertFewPartitionsStop(file -> IntStream.of(10));
   }
 
   @ParameterizedTest
@@ -162,27 +163,73 @@ class DamagedStreamsTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(value = "a shard shares each run's root", with = "were refused")
-  void soDoesTheEndOfAFile() {
-    assertFewPartitionsStop(length -> length - 10);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneBadRootStopsNone(boolean isTheFirst) {
+    try (Story story = story()) {
+      List<Integer> others = story.backups();
+      restartTheLastMemberDamaged(
+          story, file -> IntStream.of(file.length - 10 - (isTheFirst ? lastRootLength(file) : 0)));
+
+      for (int number = 0; number < 100; number++) {
+        assertEquals(2L, story.client.send("append", "busy" + number, "on").result());
+      }
+      others.forEach(story::start);
+      story.awaitWhole(3);
+      assertEveryReplicaIsSound(story);
+    }
   }
 
-  private static void assertFewPartitionsStop(IntUnaryOperator placeByLength) {
+  /** A file ends with a root, the same again, and a checksum. */
+  private static int lastRootLength(byte[] file) {
+    int end = file.length - Integer.BYTES;
+    return IntStream.rangeClosed(10, end / 2)
+        .filter(n -> Arrays.equals(file, end - 2 * n, end - n, file, end - n, end))
+        .findFirst()
+        .orElse(0);
+  }
+
+  @Test
+  @ExpectedToFail(value = "a shard shares each run's two roots", with = "were refused")
+  void soDoesTheEndOfAFile() {
+    assertFewPartitionsStop(
+        file -> IntStream.of(file.length - 10, file.length - 10 - lastRootLength(file)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a stream in which a partition has stopped gives no copy",
+      with = "still waiting",
+      at = "await")
+  void theOtherPartitionsGetCopiesThoughOneHasLostItsIdsOnTheLastMember() {
     try (Story story = story()) {
-      int last = story.primary();
-      story.backups().forEach(story::wipe);
-      story.client.append("alone");
-      story.run(ofSeconds(70));
-      story.stop(last, Machine::kill);
-      var drive = DamagedRowsTest.harmed(story, last);
-      DamagedRowsTest.runsOn(drive)
-          .forEach(file -> drive.flipBit(file, placeByLength.applyAsInt(drive.read(file).length)));
-      DamagedRowsTest.dropParity(drive);
-      story.start(last);
-      // A partition reads its request ids at its first call, which waits until it is given up.
-      IntStream.range(0, 100).forEach(number -> story.client.send("list", "busy" + number, 1));
-      story.run(ofSeconds(70));
+      List<Integer> others = story.backups();
+      restartTheLastMemberDamaged(story, file -> IntStream.of(10));
+      others.forEach(story::start);
+      story.run(ofSeconds(30));
+      story.await(() -> story.configs().filter(each -> each.completeMembers() == 3).count() > 20);
+    }
+  }
+
+  private static void restartTheLastMemberDamaged(Story story, Function<byte[], IntStream> places) {
+    int last = story.primary();
+    story.backups().forEach(story::wipe);
+    story.client.append("alone");
+    story.run(ofSeconds(70));
+    story.stop(last, Machine::kill);
+    var drive = DamagedRowsTest.harmed(story, last);
+    DamagedRowsTest.runsOn(drive)
+        .forEach(file -> places.apply(drive.read(file)).forEach(at -> drive.flipBit(file, at)));
+    DamagedRowsTest.dropParity(drive);
+    story.start(last);
+    // A partition reads its request ids at its first call, which waits until it is given up.
+    IntStream.range(0, 100).forEach(number -> story.client.send("list", "busy" + number, 1));
+    story.run(ofSeconds(70));
+  }
+
+  private static void assertFewPartitionsStop(Function<byte[], IntStream> places) {
+    try (Story story = story()) {
+      restartTheLastMemberDamaged(story, places);
 
       int refused = 0;
       for (int number = 0; number < 100; number++) {

@@ -382,7 +382,7 @@ class LogKeeperTest {
       }
       assertEquals(2, slow, "tries");
 
-      story.run(ofSeconds(180));
+      story.run(ofMinutes(3));
       assertFalse(story.config().hasLogKeeper());
     }
   }

@@ -73,9 +73,11 @@ public final class SnapshotBlocks implements RunImport.Blocks {
   }
 
   private Run endRun(ImportFiles files, boolean isFirst) {
-    byte[] ids = isFirst && !isShared ? reader.idsSoFar() : new byte[0];
-    Run run = files.builder().endRun(ids, 0, 0, files.hour());
-    run.throughIndex = isShared ? 0 : position.index();
+    if (isShared) {
+      return files.builder().endSharedRun(host.events().level(), 0, 0, files.hour());
+    }
+    Run run = files.builder().endRun(isFirst ? reader.idsSoFar() : new byte[0], 0, 0, files.hour());
+    run.throughIndex = position.index();
     return run;
   }
 

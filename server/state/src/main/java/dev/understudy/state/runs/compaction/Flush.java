@@ -68,10 +68,16 @@ public final class Flush extends Rewrite {
       deletions += each.table().deletions;
       coveredBytes += each.table().coveredBytes;
     }
-    byte[] ids = isShared ? new byte[0] : frozen.get(0).ids();
-    made = builder.endRun(ids, deletions, coveredBytes, nowHour);
+    made =
+        isShared
+            ? builder.endSharedRun(level(), deletions, coveredBytes, nowHour)
+            : builder.endRun(frozen.get(0).ids(), deletions, coveredBytes, nowHour);
     made.throughIndex = isShared ? 0 : frozen.get(0).position().index();
     return true;
+  }
+
+  private int level() {
+    return shard.engine.host.events().level();
   }
 
   private GroupWalk beginPartition(RunBuilder builder) {
@@ -87,7 +93,7 @@ public final class Flush extends Rewrite {
     }
     byte[] prefix = SharedKeys.prefixOf(newest.state().partition);
     SharedIds ids = new SharedIds(newest.position().index(), newest.ids());
-    builder.addIds(prefix, ids, shard.engine.host.events().level());
+    builder.addIds(prefix, ids, level());
     return new GroupWalk(tables, prefix, List.of());
   }
 

@@ -135,7 +135,11 @@ public class PieceRewrite extends Rewrite {
       }
     }
     long sinceHour = Math.min(nowHour, sum.sinceHour());
-    Run run = builder.endRun(ids, sum.deletions(), sum.coveredBytes(), sinceHour);
+    int level = shard.engine.host.events().level();
+    Run run =
+        shard.isShared
+            ? builder.endSharedRun(level, sum.deletions(), sum.coveredBytes(), sinceHour)
+            : builder.endRun(ids, sum.deletions(), sum.coveredBytes(), sinceHour);
     run.throughIndex = inputs.tiers.stream().mapToLong(Tier::throughIndex).max().orElseThrow();
     return run;
   }

@@ -266,7 +266,10 @@ public final class DifferenceBlocks implements RunImport.Blocks {
     boolean isShared = open.target.isShared;
     byte[] own = isFirst && !isShared ? ids.toBytes() : new byte[0];
     // The deadline for erasing counts from the deletion, and not from its arrival.
-    Run run = files.builder().endRun(own, open.deletions, 0, oldestHour);
+    Run run =
+        isShared
+            ? files.builder().endSharedRun(level, open.deletions, 0, oldestHour)
+            : files.builder().endRun(own, open.deletions, 0, oldestHour);
     run.throughIndex = isShared ? 0 : endOf(partition).index();
     open.deletions = 0;
     return run;

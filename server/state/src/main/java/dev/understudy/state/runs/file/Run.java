@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Groups in one stretch of a file: blocks, each followed by its checksum, with children before
- * their parents. The last two are the root and the request ids. The root's tree has a row for each
- * group, whose value is the root of that group's own tree.
+ * their parents. The last two are the root and the request ids, or in a shared run the root again.
+ * The root's tree has a row for each group, whose value is the root of that group's own tree.
  */
 public final class Run {
   public static final int CHECKSUM_BYTES = Integer.BYTES;
@@ -178,7 +178,7 @@ public final class Run {
   public Block root(BlockSource source) {
     Block known = root;
     if (known == null) {
-      Block read = storedRoot(source);
+      Block read = eitherRoot(source);
       if (rootLength > KEPT_ROOT_BYTES) {
         return read;
       }
@@ -187,6 +187,22 @@ public final class Run {
       root = known;
     }
     return known;
+  }
+
+  private Block eitherRoot(BlockSource source) {
+    try {
+      return storedRoot(source);
+    } catch (BadRead first) {
+      if (idsLength != rootLength + CHECKSUM_BYTES) {
+        throw first;
+      }
+      try {
+        // Request ids of that length would not pass for a block in the root's place.
+        return checked(start + treeBytes - rootLength, ids(source), 0, rootLength);
+      } catch (BadRead second) {
+        throw first;
+      }
+    }
   }
 
   public Block storedRoot(BlockSource source) {

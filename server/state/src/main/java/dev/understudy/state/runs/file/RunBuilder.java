@@ -2,6 +2,7 @@ package dev.understudy.state.runs.file;
 
 import dev.understudy.protocol.wire.Checksums;
 import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.state.compression.Compressor;
 import dev.understudy.state.compression.Zstandard;
 import dev.understudy.state.runs.block.BlockBuilder;
@@ -178,9 +179,24 @@ public final class RunBuilder {
     return position() - runStart;
   }
 
+  /** All of a shard's partitions need its root, so that is repeated in the place of the ids. */
+  public Run endSharedRun(int level, long deletions, long coveredBytes, long sinceHour) {
+    groups.finishInto(root, 0);
+    Encoder again = new Encoder(0);
+    if (level >= Levels.FOURTH) {
+      root.sealInto(again, root.count());
+      again.putInt(Checksums.placed(again, 0, file.placeOf(position())));
+    }
+    return endWith(again.toBytes(), deletions, coveredBytes, sinceHour);
+  }
+
   /** Another run may follow. */
   public Run endRun(byte[] ids, long deletions, long coveredBytes, long sinceHour) {
     groups.finishInto(root, 0);
+    return endWith(ids, deletions, coveredBytes, sinceHour);
+  }
+
+  private Run endWith(byte[] ids, long deletions, long coveredBytes, long sinceHour) {
     int rootLength = write(root, root.count());
     root.clear();
     long treeBytes = position() - runStart;
