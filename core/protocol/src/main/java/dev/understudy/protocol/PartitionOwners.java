@@ -12,10 +12,22 @@ public final class PartitionOwners {
   private int[] owners = {};
   private int size;
 
+  /**
+   * How many spans have ended before each block of partitions. A block is at most as long as the
+   * mean span, so the search is usually among one or two. One among all mispredicts at every step.
+   */
+  private int[] spansBefore = {0};
+
+  private int blockBits;
+
   public int numberOf(int partition) {
-    int found = Arrays.binarySearch(firsts, 0, size, partition);
-    int at = found >= 0 ? found : -found - 2;
-    return at >= 0 && partition < ends[at] ? owners[at] : partition;
+    int block = partition >>> blockBits;
+    if (partition < 0 || block >= spansBefore.length - 1) {
+      return partition;
+    }
+    int found = Arrays.binarySearch(ends, spansBefore[block], spansBefore[block + 1], partition);
+    int at = found >= 0 ? found + 1 : -found - 1;
+    return at < size && firsts[at] <= partition ? owners[at] : partition;
   }
 
   /** Those of all these partitions, each once. */
@@ -46,6 +58,20 @@ public final class PartitionOwners {
     }
     for (; old < oldSize; old++) {
       add(Math.max(oldFirsts[old], done), oldEnds[old], oldOwners[old]);
+    }
+    indexBlocks();
+  }
+
+  private void indexBlocks() {
+    int end = ends[size - 1];
+    blockBits = Integer.numberOfTrailingZeros(Integer.highestOneBit(end / size));
+    spansBefore = new int[((end - 1) >>> blockBits) + 2];
+    int span = 0;
+    for (int block = 0; block < spansBefore.length; block++) {
+      while (span < size && ends[span] <= (long) block << blockBits) {
+        span++;
+      }
+      spansBefore[block] = span;
     }
   }
 

@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 final class Strides extends AbstractList<Run> {
   final List<Stride> strides;
 
+  // The run, if there is only one. Each call to a stream asks for its place a dozen times.
+  private final int onlyFirst;
+  private final int onlyCount;
+
   /**
    * So many runs, each after a gap.
    *
@@ -67,6 +71,9 @@ final class Strides extends AbstractList<Run> {
 
   private Strides(List<Stride> strides) {
     this.strides = strides;
+    boolean isOneRun = strides.size() == 1 && strides.get(0).times == 1;
+    onlyFirst = isOneRun ? strides.get(0).gap : 0;
+    onlyCount = isOneRun ? strides.get(0).count : 0;
   }
 
   static Strides of(List<Run> runs) {
@@ -108,6 +115,12 @@ final class Strides extends AbstractList<Run> {
 
   /** As {@link PartitionRanges#indexOf}. */
   int placeOf(int partition) {
+    return partition >= onlyFirst && partition - onlyFirst < onlyCount
+        ? partition - onlyFirst
+        : searchPlaceOf(partition);
+  }
+
+  private int searchPlaceOf(int partition) {
     Stride in = lastWith(Stride::start, partition);
     int offset = partition - in.start;
     int earlier = in.times == 1 ? 0 : offset / in.period();
