@@ -63,8 +63,5 @@ public interface PartitionCalls {
 
     /** As {@link ReplicatedState#stop}, without what concerns only other partitions. */
     @Nullable Stop stop();
-
-    /** Reads what a call needs into the processor's cache. The caller must keep the sum. */
-    long warm();
   }
 }

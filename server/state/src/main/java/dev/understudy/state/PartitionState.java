@@ -41,10 +41,6 @@ public interface PartitionState extends ReplicatedState, PartitionCalls {
   /** Takes the entry of a write that has had its turn. */
   @FunctionalInterface
   interface Completed extends Consumer<Entry>, Waiter {
-    /** Reads what taking an entry will use into the cache. The caller must keep the sum. */
-    default int warm() {
-      return 0;
-    }
 
     /** It is asked when the write is to run. */
     default Growth growth() {

@@ -35,12 +35,6 @@ record StreamPartition(PartitionHandle stream, int partition) implements Partiti
   }
 
   @Override
-  public long warm() {
-    RunState state = stream.isAttached() ? whole().partitions.ifUsed(partition) : null;
-    return state == null ? 0 : state.warm();
-  }
-
-  @Override
   public long appliedTerm() {
     return exists() ? whole().partitions.appliedTerm(partition) : 0;
   }

@@ -83,14 +83,7 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
 
   @Override
   public void expect(List<CallMessage> messages) {
-    int[] partitions = new int[messages.size()];
-    int count = 0;
-    for (CallMessage message : messages) {
-      if (message instanceof Request request) {
-        partitions[count++] = request.partition();
-      }
-    }
-    calls.replicas.expect(partitions, count);
+    calls.replicas.readAhead.expectCalls(messages);
   }
 
   @Override

@@ -201,12 +201,6 @@ final class LedStream implements LedPartitions {
 
   @Override
   public void onApplied(long index) {
-    for (Logged logged : uncommitted) {
-      if (logged.index > index || !node.streamReadAhead.add(logged.partition)) {
-        break;
-      }
-    }
-    node.streamReadAhead.warmForCommit();
     while (!uncommitted.isEmpty() && uncommitted.element().index <= index) {
       Logged logged = uncommitted.remove();
       logged.partition.onCommitted(logged.lastOwnIndex, logged.index);

@@ -75,12 +75,6 @@ final class PartitionsInUse {
     return found == null ? wake(at, node.parts.state().inStream(partition), partition) : found;
   }
 
-  /** Null unless it is in use already. */
-  @Nullable PartitionInStream ifUsed(int partition) {
-    int at = numbers.indexOf(partition);
-    return at < 0 ? null : used[at];
-  }
-
   private PartitionInStream wake(int at, PartitionCalls.InStream state, int partition) {
     long untilMillis = isBlank(state) ? SystemWork.NEVER : idleUntilMillis[at];
     PartitionInStream woken = new PartitionInStream(stream, partition, state, untilMillis);

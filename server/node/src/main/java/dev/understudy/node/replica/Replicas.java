@@ -59,7 +59,6 @@ public final class Replicas {
   final Slots<List<Entry>> ran = new Slots<>();
 
   public final ReadAhead readAhead;
-  final StreamReadAhead streamReadAhead = new StreamReadAhead(this);
   public final Counters counters;
 
   /** The version of a heap service's code that the managers have enabled, if it has versions. */
@@ -258,14 +257,6 @@ public final class Replicas {
 
   public void takeAllPushed() {
     host.pushedConfigs.takeAll();
-  }
-
-  /** A hint that requests for the first so many come next. */
-  public void expect(int[] partitions, int count) {
-    readAhead.expect(partitions, count);
-    if (!host.ownership.streams().isEmpty()) {
-      streamReadAhead.expect(partitions, count);
-    }
   }
 
   /** Gives a request to its partition's primary. Returns false if that is not here. */

@@ -75,11 +75,6 @@ final class TakenWrite extends RunningEntry implements PartitionState.Answer {
   }
 
   @Override
-  public int warm() {
-    return writes.warm();
-  }
-
-  @Override
   public PartitionState.Completed onParked(long givenUp) {
     writes.park(this);
     return this;

@@ -418,11 +418,6 @@ public final class Writes {
     return draft;
   }
 
-  /** As {@link PartitionState.Completed#warm}. */
-  int warm() {
-    return ran + works.length;
-  }
-
   void onRan(Entry entry) {
     if (ran == Slots.NONE) {
       ran = led.node.ran.add(new ArrayList<>(2));

@@ -123,11 +123,6 @@ abstract class CallJob extends StoreJob {
   }
 
   @Override
-  public int warmOutcome() {
-    return track().mark() + (by.isAbandoned() || calls.isClosed() ? 1 : 0);
-  }
-
-  @Override
   public final long deadlineNanos() {
     return deadlineNanos;
   }

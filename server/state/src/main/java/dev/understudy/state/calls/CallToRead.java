@@ -47,11 +47,6 @@ final class CallToRead extends CallJob {
   }
 
   @Override
-  public int warmOutcome() {
-    return warmBytes(result, 0, result.length) + super.warmOutcome();
-  }
-
-  @Override
   void deliver() {
     tellTimes(answer);
     if (foundMode != Mode.OPEN) {

@@ -61,20 +61,6 @@ final class CallToWrite extends CallJob {
   }
 
   @Override
-  public int warmOutcome() {
-    Effect effect = ran == null ? null : ran.effect();
-    return effect == null
-        ? 0
-        : effect.result().length
-            + warmBytes(effect.bytes(), effect.offset(), effect.length())
-            + warmBytes(request.bytes(), request.offset(), request.length())
-            + request.write().length()
-            + (int) Objects.requireNonNull(ran).index()
-            + then.warm()
-            + super.warmOutcome();
-  }
-
-  @Override
   boolean mayBeParked() {
     return then.movable() != null;
   }

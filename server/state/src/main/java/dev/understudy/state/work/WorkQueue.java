@@ -38,7 +38,6 @@ public final class WorkQueue {
   /** So many calls at the worker are a backlog, as after a failover. */
   private static final int BACKLOG_CALLS = 384;
 
-  private static final int FINISHED_TOGETHER = 32;
   private static final long FULL_BYTES = 16 << 20;
   private static final long GATHERING_NANOS = 20_000_000;
   private static final long LEAST_LATER_NANOS = 100_000;
@@ -119,11 +118,6 @@ public final class WorkQueue {
     /** Comes last. With a miss, its track waits for the fetch, and it then runs again. */
     default @Nullable Miss takeMiss() {
       return null;
-    }
-
-    /** Reads what {@link #finish} leads to into the cache. The caller must keep the sum. */
-    default int warmOutcome() {
-      return 0;
     }
 
     /** Runs on the loop afterwards. */
@@ -434,24 +428,6 @@ public final class WorkQueue {
     }
   }
 
-  /** The first loop is short, so that it fetches many tasks from the worker's core at once. */
-  private void finishAll(List<Task> tasks) {
-    warmer.touch(tasks);
-    int sum = 0;
-    for (int i = 0; i < tasks.size(); i++) {
-      count(tasks.get(i), -tasks.get(i).weightBytes());
-      sum += tasks.get(i).warmOutcome();
-    }
-    warmer.keep(sum);
-    for (int i = 0; i < tasks.size(); i++) {
-      Task task = tasks.get(i);
-      if (task.isCall()) {
-        onCallEnded(task);
-      }
-      task.finish();
-    }
-  }
-
   private void finish(WorkerSide.Outcome outcome) {
     if (outcome instanceof WorkerSide.Late late) {
       watchdog.onReturned(late.returned());
@@ -462,8 +438,14 @@ public final class WorkQueue {
     long tookNanos = env.nanos() - progressNanos;
     progressNanos += tookNanos;
     List<Task> done = ended.done();
-    for (int from = 0; from < done.size(); from += FINISHED_TOGETHER) {
-      finishAll(done.subList(from, Math.min(done.size(), from + FINISHED_TOGETHER)));
+    for (Task task : done) {
+      count(task, -task.weightBytes());
+    }
+    for (Task task : done) {
+      if (task.isCall()) {
+        onCallEnded(task);
+      }
+      task.finish();
     }
     pace.onBatch(ended.calls(), tookNanos);
     for (WorkerSide.Running delayed : ended.delayed()) {

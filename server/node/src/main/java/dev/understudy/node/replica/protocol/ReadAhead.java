@@ -2,13 +2,20 @@ package dev.understudy.node.replica.protocol;
 
 import dev.understudy.env.Warmer;
 import dev.understudy.node.link.PeerMessage;
+import dev.understudy.protocol.CallMessage;
 import java.util.List;
 
 /**
  * Takes hints of what comes next for some dozens of partitions, and has a {@link Warmer} fetch what
- * that step needs. It changes nothing.
+ * that step needs. It changes nothing, and is only for loops with thousands of lone partitions.
  */
 public final class ReadAhead {
+  /**
+   * Among 7,200 replicas it saves a tenth of the loop, and among 225 or in streams it costs a few
+   * percent. See journal/less-on-the-loop.md.
+   */
+  private static final int LEAST_REPLICAS = 500;
+
   private final Warmer warmer = new Warmer();
   private final ReplicaHost node;
 
@@ -16,13 +23,37 @@ public final class ReadAhead {
     this.node = node;
   }
 
+  private boolean isUseless() {
+    return node.assignments.replicas().size() < LEAST_REPLICAS;
+  }
+
+  public void expectCalls(List<CallMessage> messages) {
+    if (isUseless()) {
+      return;
+    }
+    int[] partitions = new int[messages.size()];
+    int count = 0;
+    for (CallMessage message : messages) {
+      if (message instanceof CallMessage.Request request) {
+        partitions[count++] = request.partition();
+      }
+    }
+    expect(partitions, count);
+  }
+
   /** For any step of the first so many. */
   public void expect(int[] partitions, int count) {
+    if (isUseless()) {
+      return;
+    }
     Replica[] replicas = new Replica[count];
     warm(replicas, guess(partitions, replicas));
   }
 
   void expect(List<PeerMessage> messages) {
+    if (isUseless()) {
+      return;
+    }
     int[] prepared = new int[messages.size()];
     int[] acked = new int[messages.size()];
     int[] committed = new int[messages.size()];
@@ -64,6 +95,9 @@ public final class ReadAhead {
   }
 
   public void expectDurable(int[] partitions) {
+    if (isUseless()) {
+      return;
+    }
     Replica[] replicas = new Replica[partitions.length];
     long sum = 0;
     for (int i = guess(partitions, replicas) - 1; i >= 0; i--) {
@@ -73,6 +107,9 @@ public final class ReadAhead {
   }
 
   void warmForAppending(Replica[] primaries, int count) {
+    if (isUseless()) {
+      return;
+    }
     warmer.warmFirst(primaries, count, Replica.PARTS_FOR_APPENDING);
     long sum = 0;
     for (int i = 0; i < count; i++) {
@@ -96,6 +133,9 @@ public final class ReadAhead {
 
   /** Also reads the entries that will be applied and the writes that will be answered. */
   void warmForCommit(Replica[] replicas, int count) {
+    if (isUseless()) {
+      return;
+    }
     warm(replicas, count);
     long sum = 0;
     for (int i = 0; i < count; i++) {
