@@ -100,9 +100,6 @@ public final class StoreCalls {
       return false;
     }
 
-    /** No call is expected for a while. */
-    default void afterLastCall() {}
-
     default void afterApplying(Entry entry) {}
 
     /**
@@ -376,13 +373,7 @@ public final class StoreCalls {
       saves = null;
     }
     if (runner != null) {
-      Runner ended = runner;
-      shared.queue.add(
-          track,
-          () -> {
-            ended.end();
-            backing.afterLastCall();
-          });
+      shared.queue.add(track, runner::end);
       runner = null;
       shared.running.remove(this);
     }
