@@ -100,6 +100,9 @@ public final class StoreCalls {
       return false;
     }
 
+    /** No call is expected for a while. */
+    default void afterLastCall() {}
+
     default void afterApplying(Entry entry) {}
 
     /**
@@ -373,7 +376,13 @@ public final class StoreCalls {
       saves = null;
     }
     if (runner != null) {
-      shared.queue.add(track, runner::end);
+      Runner ended = runner;
+      shared.queue.add(
+          track,
+          () -> {
+            ended.end();
+            backing.afterLastCall();
+          });
       runner = null;
       shared.running.remove(this);
     }

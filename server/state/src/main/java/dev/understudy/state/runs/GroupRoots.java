@@ -35,7 +35,6 @@ public final class GroupRoots {
   private final GroupRows group;
   private final KeyBound key;
   final CachedReader reader;
-  private boolean hasConsulted;
   private boolean hasSearched;
 
   /** The key is the group's in those runs. Any thread may use it. */
@@ -45,15 +44,9 @@ public final class GroupRoots {
     this.runs = runs;
     this.reader = reader;
     roots = new Block[runs.length];
-  }
-
-  private void consultNote() {
-    if (!hasConsulted) {
-      hasConsulted = true;
-      Block note = group.layers.hasNotes ? reader.note(group.noteName()) : null;
-      if (note != null) {
-        take(note);
-      }
+    Block note = group.layers.hasNotes ? reader.note(group.noteName()) : null;
+    if (note != null) {
+      take(note);
     }
   }
 
@@ -96,9 +89,6 @@ public final class GroupRoots {
       Block root = in(i);
       if (root != null && runs[i].find(root, row, reader, into)) {
         return true;
-      } else if (root != null) {
-        // Until here a note would have cost as much as the one leaf that it could spare.
-        consultNote();
       }
     }
     return false;
@@ -111,8 +101,6 @@ public final class GroupRoots {
 
   /** Adds a cursor for each run that has the group to so many, and returns their new number. */
   int addCursors(LayerCursor[] cursors, int earlier, boolean descending, KeyBound start) {
-    consultNote();
-    searchTogether();
     int count = earlier;
     for (int i = 0; i < runs.length; i++) {
       LayerCursor cursor = cursorIn(i, descending, start);
@@ -120,44 +108,8 @@ public final class GroupRoots {
         cursors[count++] = cursor;
       }
     }
-    Item[] firsts = new Item[runs.length];
-    for (int i = 0, at = earlier; i < runs.length; i++) {
-      LayerCursor cursor = in(i) == null ? null : cursors[at++];
-      firsts[i] = cursor != null && cursor.valid && cursor.kind == Item.CHILD ? cursor : null;
-    }
-    reader.expect(runs, firsts);
     leaveNote();
     return count;
-  }
-
-  /** Goes down all directories a level at a time, so that their misses of the cache overlap. */
-  private void searchTogether() {
-    Item[] pointers = null;
-    for (int i = 0; i < runs.length; i++) {
-      if (roots[i] == null) {
-        pointers = pointers == null ? new Item[runs.length] : pointers;
-        pointers[i] = descend(i, runs[i].root(reader.directory), new Item());
-      }
-    }
-    while (pointers != null && reader.expect(runs, pointers)) {
-      for (int i = 0; i < runs.length; i++) {
-        Item pointer = pointers[i];
-        if (pointer != null) {
-          pointers[i] = descend(i, runs[i].child(pointer, reader.directory), pointer);
-        }
-      }
-    }
-  }
-
-  /** Returns the pointer to follow from that block, or null if the search of that run is over. */
-  private @Nullable Item descend(int run, Block block, Item into) {
-    boolean isThere = block.find(key, into);
-    if (isThere && into.kind == Item.CHILD) {
-      return into;
-    }
-    roots[run] = isThere ? Block.inside(into) : ABSENT;
-    hasSearched = true;
-    return null;
   }
 
   void leaveNote() {

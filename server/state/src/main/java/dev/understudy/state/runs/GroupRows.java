@@ -4,10 +4,12 @@ import dev.understudy.api.Rows;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.rows.ChangeCursor;
 import dev.understudy.state.runs.block.CachedReader;
+import dev.understudy.state.runs.block.FoundRows;
 import dev.understudy.state.runs.block.GroupKeys;
 import dev.understudy.state.runs.block.Item;
 import dev.understudy.state.runs.block.KeyBound;
 import dev.understudy.state.runs.block.LayerCursor;
+import dev.understudy.state.runs.block.RowCache;
 import dev.understudy.state.runs.block.SharedKeys;
 import dev.understudy.state.runs.difference.ChangedGroups;
 import dev.understudy.state.runs.memtable.FrozenMemtable;
@@ -15,9 +17,13 @@ import dev.understudy.state.runs.memtable.Memtable;
 import org.jspecify.annotations.Nullable;
 
 /** One group's rows through all layers of its partition. */
-final class GroupRows implements Rows {
+final class GroupRows implements Rows, RowCache.Group {
   /** A scan that steps over so many deletions in a row leaves a gap in their place. */
   private static final int DELETIONS_WORTH_A_GAP = 8;
+
+  // How much a short scan leaves in the cache, as far as its blocks have it.
+  private static final int AHEAD_ITEMS = 24;
+  private static final int AHEAD_BYTES = 3 << 10;
 
   final Layers layers;
   final int hash;
@@ -44,6 +50,37 @@ final class GroupRows implements Rows {
     return (long) layers.partition << Integer.SIZE | Integer.toUnsignedLong(hash);
   }
 
+  @Override
+  public long owner() {
+    return layers.cacheOwner;
+  }
+
+  @Override
+  public int hash() {
+    return hash;
+  }
+
+  @Override
+  public byte[] key() {
+    return groupKey;
+  }
+
+  private RowCache cache() {
+    return layers.worker.readers.rows;
+  }
+
+  /** From now on the cache hears of the partition's changes. */
+  private RowCache cacheForLearning() {
+    if (layers.cacheOwner == 0) {
+      layers.cacheOwner = cache().newOwner();
+    }
+    return cache();
+  }
+
+  private byte @Nullable [] cached(KeyBound row) {
+    return owner() == 0 ? RowCache.UNKNOWN : cache().get(this, row);
+  }
+
   /** Its key in the runs. */
   KeyBound storedKey() {
     return SharedKeys.under(layers.prefix, KeyBound.before(groupKey));
@@ -57,6 +94,10 @@ final class GroupRows implements Rows {
   @Override
   public byte @Nullable [] get(byte[] key) {
     KeyBound row = KeyBound.before(key);
+    byte[] value = cached(row);
+    if (value != RowCache.UNKNOWN) {
+      return value;
+    }
     Item item = new Item();
     if (isInMemory(row, item)) {
       return valueOf(item);
@@ -68,7 +109,8 @@ final class GroupRows implements Rows {
 
   /** Whether a get of that row would need no run. */
   boolean isAtHand(byte[] key) {
-    return isInMemory(KeyBound.before(key), new Item());
+    KeyBound row = KeyBound.before(key);
+    return cached(row) != RowCache.UNKNOWN || isInMemory(row, new Item());
   }
 
   private boolean isInMemory(KeyBound row, Item into) {
@@ -91,7 +133,11 @@ final class GroupRows implements Rows {
   private byte @Nullable [] stored(KeyBound row, Item item) {
     CachedReader reader = layers.readerForCall();
     try {
-      return roots(reader).find(row, item) ? valueOf(item) : null;
+      byte[] value = roots(reader).find(row, item) ? valueOf(item) : null;
+      if (reader.hasReadOnlyCached()) {
+        cacheForLearning().learn(this, row, value);
+      }
+      return value;
     } catch (CachedReader.Uncached uncached) {
       throw layers.missFor(uncached, StoredGroup.row(this, row.key()));
     } catch (DiskStore.Failure failure) {
@@ -142,6 +188,9 @@ final class GroupRows implements Rows {
     if (changed != null) {
       changed.addRow(layers.partition, hash, row);
     }
+    if (owner() != 0) {
+      cache().onChanged(this, row, value, at, length);
+    }
   }
 
   private Memtable changing() {
@@ -167,6 +216,9 @@ final class GroupRows implements Rows {
       if (!layers.runs.isEmpty()) {
         layers.worker.measureLater(new DeletedRange(this, low.copy(), high.copy(), table));
       }
+      if (owner() != 0) {
+        cache().forget(this);
+      }
     }
   }
 
@@ -190,18 +242,60 @@ final class GroupRows implements Rows {
     if (start.compareTo(limit) * (descending ? -1 : 1) >= 0) {
       return;
     }
+    KeyBound next = start;
+    int rows = 0;
+    for (int most = Math.max(1, layers.worker.likelyRows(descending)); ; most *= 2) {
+      RowCache.Stretch known = cachedFrom(next, limit, descending, most);
+      for (int i = 0; i < known.count; i++) {
+        byte[] key = known.rows[2 * i];
+        if (i == known.count - 1) {
+          next = new KeyBound().set(key.clone(), 0, key.length, !descending);
+        }
+        rows++;
+        if (!visitor.visit(key, known.rows[2 * i + 1])) {
+          layers.worker.onScanned(descending, rows);
+          return;
+        }
+      }
+      if (known.reachesLimit) {
+        layers.worker.onScanned(descending, rows);
+        return;
+      } else if (!known.isFull()) {
+        scanLayers(next, limit, descending, visitor, rows);
+        return;
+      }
+    }
+  }
+
+  private RowCache.Stretch cachedFrom(
+      KeyBound start, KeyBound limit, boolean descending, int most) {
+    RowCache.Stretch known = new RowCache.Stretch(most);
+    if (owner() != 0) {
+      cache().scan(this, start, limit, descending, known);
+    }
+    return known;
+  }
+
+  private void scanLayers(
+      KeyBound start, KeyBound limit, boolean descending, Visitor visitor, int earlierRows) {
     RunWorker worker = layers.worker;
     CachedReader reader = layers.readerForCall();
     KeyBound lastRow = new KeyBound().set(start);
-    int rows = 0;
+    int rows = earlierRows;
     MergedCursor items = null;
     try {
       items = merge(start, limit, descending, reader);
+      reader.found.clear();
       boolean wanted = true;
       for (; wanted && nextRow(items, lastRow, descending); rows++) {
+        reader.found.add(items.item());
         wanted = visitor.visit(items.item().low.key(), items.item().value());
       }
       worker.onScanned(descending, rows);
+      if (!wanted) {
+        readAhead(items, lastRow, reader.found);
+      }
+      learn(start, wanted ? limit : lastRow, descending, reader);
     } catch (CachedReader.Uncached uncached) {
       // A scan that is longer than was likely fetches as much again, so it misses only a few times.
       int more = Math.max(Math.max(1, rows), worker.likelyRows(descending) - rows);
@@ -214,6 +308,30 @@ final class GroupRows implements Rows {
     } finally {
       reader.close();
     }
+  }
+
+  /** A queue's next call wants the row after this one's, which is cheapest to take now. */
+  private static void readAhead(MergedCursor items, KeyBound lastRow, FoundRows found) {
+    for (int left = AHEAD_ITEMS;
+        left > 0 && found.neededBytes() < AHEAD_BYTES && items.nextAtHand();
+        left--) {
+      if (!found.hasRoomFor(items.item())) {
+        return;
+      } else if (items.item().kind == Item.ROW) {
+        found.add(items.item());
+        lastRow.set(items.far);
+      }
+    }
+  }
+
+  /** Tells the cache what a scan has found. Memtables alone are quick enough without it. */
+  private void learn(KeyBound start, KeyBound end, boolean descending, CachedReader reader) {
+    if (layers.runs.isEmpty() || !reader.hasReadOnlyCached()) {
+      return;
+    }
+    // Rows are mostly added beyond the highest, where the next descent will start.
+    KeyBound high = !descending ? end : merge(start, null, false, reader).isEmpty() ? null : start;
+    cacheForLearning().learn(this, descending ? end : start, high, reader.found);
   }
 
   /** Takes where the last row ended, and moves that on. */

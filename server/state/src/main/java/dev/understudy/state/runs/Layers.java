@@ -13,6 +13,7 @@ import dev.understudy.state.rows.Miss;
 import dev.understudy.state.runs.block.CachedReader;
 import dev.understudy.state.runs.block.FetchedBlocks;
 import dev.understudy.state.runs.block.KeyRange;
+import dev.understudy.state.runs.block.RowCache;
 import dev.understudy.state.runs.file.RunList;
 import dev.understudy.state.runs.file.StoredRuns;
 import dev.understudy.state.runs.memtable.FrozenMemtable;
@@ -82,6 +83,9 @@ public final class Layers implements StoreCalls.Backing, Groups {
    * thread may set it, and either value will do.
    */
   boolean hasNotes;
+
+  /** Whose its rows in the {@link RowCache} are, or 0 while it has none there. */
+  public long cacheOwner;
 
   /** Set by the loop, once an operator has given up the stored request ids. */
   volatile byte @Nullable [] replacedIds;
@@ -253,6 +257,12 @@ public final class Layers implements StoreCalls.Backing, Groups {
       due.forEach(Runnable::run);
       worker.charge(this);
     }
+  }
+
+  /** A backup would only pay for keeping them up to date. */
+  @Override
+  public void afterLastCall() {
+    cacheOwner = 0;
   }
 
   @Override

@@ -36,6 +36,8 @@ class GroupRootsTest {
 
   private List<Long> scan(byte[] group) {
     List<Long> rows = new ArrayList<>();
+    // These layers hear of no change, and cached rows would hide the notes.
+    layers.afterLastCall();
     layers
         .rows(group)
         .ascend(Rows.key(0), Rows.key(99), (key, value) -> rows.add(Rows.number(key)));

@@ -45,17 +45,6 @@ public record Block(byte[] bytes, int start, int end) {
     return high;
   }
 
-  /** Whether it has an item for the key that follows the cut, or a child that may. That is read. */
-  public boolean find(KeyBound key, Item into) {
-    int index = floor(key, true, into);
-    if (index < 0) {
-      return false;
-    }
-    into.read(bytes, startOf(index, count()));
-    return into.high.compareTo(key) > 0
-        && (into.kind != Item.CHILD || KeyFilter.mayHold(into, key));
-  }
-
   private int numberFromEnd(int place) {
     return end - start <= LONGEST_NARROW
         ? (char) CHAR.get(bytes, end - Character.BYTES * place)

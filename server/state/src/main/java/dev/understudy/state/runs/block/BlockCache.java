@@ -1,7 +1,6 @@
 package dev.understudy.state.runs.block;
 
 import dev.understudy.state.runs.GroupRoots;
-import dev.understudy.state.runs.file.Run;
 import dev.understudy.state.runs.file.RunFile;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -35,9 +34,7 @@ public final class BlockCache {
   /** In the place of a file's number. */
   private static final long NOTES = -1;
 
-  /**
-   * About the least that a note or a group's block takes. With too few slots they push out blocks.
-   */
+  /** About the least that a group's known rows take. With too few slots they push out blocks. */
   private static final int BYTES_FOR_A_SLOT = 128;
 
   private static final int WAYS = 4;
@@ -57,9 +54,6 @@ public final class BlockCache {
   private long[] slots = new long[WAYS];
 
   private long next;
-
-  @SuppressWarnings("UnusedVariable") // Unless the sum is kept, the compiler drops the reads.
-  private long warmth;
 
   BlockCache(long bytes) {
     long wanted = Long.highestOneBit(bytes / FEWEST_LARGE_CHUNKS);
@@ -122,16 +116,16 @@ public final class BlockCache {
   }
 
   /** Whether an entry that is in use should be entered again. */
-  private boolean isDueAgain(long address) {
+  boolean isDueAgain(long address) {
     return next - address > capacity / 4 * 3;
   }
 
-  private int lengthAt(long address) {
+  int lengthAt(long address) {
     return chunkAt(address).getInt(offsetOf(address) + 2 * Long.BYTES);
   }
 
   /** Where an entry's bytes start in its chunk. */
-  private int startOf(long address) {
+  int startOf(long address) {
     return offsetOf(address) + HEAD_BYTES;
   }
 
@@ -139,6 +133,14 @@ public final class BlockCache {
     long address = reserve(file, offset, length);
     chunkAt(address).put(startOf(address), block, at, length);
     publish(file, offset, address);
+  }
+
+  /** Returns the entry's address. The caller holds the lock, as for all that takes or gives one. */
+  long enter(long file, long offset, ByteBuffer bytes, int length) {
+    long address = reserve(file, offset, length);
+    chunkAt(address).put(startOf(address), bytes, 0, length);
+    publish(file, offset, address);
+    return address;
   }
 
   private long reserve(long file, long offset, int length) {
@@ -171,38 +173,31 @@ public final class BlockCache {
     slots[chosen] = address << TAG_BITS | (hash & TAG_MASK);
   }
 
-  /**
-   * Reads the slots and then the heads of those children into the processor's cache. Finding one
-   * waits for two misses, and so does finding all like this.
-   */
-  synchronized void warm(Run[] runs, @Nullable Item[] pointers) {
-    long[] found = new long[runs.length];
-    for (int i = 0; i < runs.length; i++) {
-      Item pointer = pointers[i];
-      found[i] = pointer == null ? 0 : likelySlot(runs[i].file.number, runs[i].offsetOf(pointer));
-    }
-    long sum = 0;
-    for (long slot : found) {
-      long address = slot >>> TAG_BITS;
-      sum += next - address > capacity ? 0 : lengthAt(address);
-    }
-    warmth += sum;
-  }
-
-  /** It has no branch that would wait for the slots. */
-  private long likelySlot(long file, long offset) {
+  /** What {@link #find} would most likely give, without reading any entry. */
+  long guess(long file, long offset) {
     long hash = hashOf(file, offset);
     int first = firstSlotOf(hash);
     long likely = 0;
     for (int slot = first; slot < first + WAYS; slot++) {
-      long ifTagged = (((slots[slot] ^ hash) & TAG_MASK) - 1) >> 63;
-      likely = (slots[slot] & ifTagged) | (likely & ~ifTagged);
+      likely = Math.max(likely, ((slots[slot] ^ hash) & TAG_MASK) == 0 ? slots[slot] : 0);
     }
-    return likely;
+    return next - (likely >>> TAG_BITS) > capacity ? -1 : likely >>> TAG_BITS;
+  }
+
+  /** Reads one byte in so many from an address on. The caller must keep the sum. */
+  int touch(long address, int length, int step) {
+    ByteBuffer chunk = chunkAt(address);
+    int sum = 0;
+    for (int at = offsetOf(address), end = Math.min(chunk.limit(), at + length);
+        at < end;
+        at += step) {
+      sum += chunk.get(at);
+    }
+    return sum;
   }
 
   /** An entry's address, or -1. */
-  private long find(long file, long offset) {
+  long find(long file, long offset) {
     long hash = hashOf(file, offset);
     int first = firstSlotOf(hash);
     for (int slot = first; slot < first + WAYS; slot++) {
@@ -234,7 +229,7 @@ public final class BlockCache {
     return (int) (hash >>> 32) & (slots.length - WAYS);
   }
 
-  private ByteBuffer chunkAt(long address) {
+  ByteBuffer chunkAt(long address) {
     int number = (int) ((address >>> chunkBits) % chunks.length);
     ByteBuffer chunk = chunks[number];
     if (chunk == null) {

@@ -22,6 +22,8 @@ public final class CachedReader implements BlockSource {
   /** Where a note is put together. */
   public final Encoder draft = new Encoder(0);
 
+  public final FoundRows found = new FoundRows();
+
   private final Pool pool;
   private final byte[] room = new byte[ROOM_BYTES];
   private int used;
@@ -34,6 +36,7 @@ public final class CachedReader implements BlockSource {
   private @Nullable FetchedBlocks fetched;
 
   private boolean isFetching;
+  private boolean hasReadPassing;
 
   /** 1 or -1 if a direct read is to bring the blocks that follow or precede its own. */
   private int step;
@@ -76,12 +79,14 @@ public final class CachedReader implements BlockSource {
 
     public final BlockingReads reads;
     public final BlockCache cache;
+    public final RowCache rows;
     private final UncachedReads sightings;
     private final ArrayDeque<CachedReader> free = new ArrayDeque<>();
 
     public Pool(BlockingReads reads, long cacheBytes) {
       this.reads = reads;
       cache = new BlockCache(cacheBytes);
+      rows = new RowCache(cache);
       sightings = new UncachedReads(cache.capacity / BYTES_FOR_A_SIGHTING);
     }
 
@@ -122,6 +127,11 @@ public final class CachedReader implements BlockSource {
     return this;
   }
 
+  /** Whether the rows that it has read may be cached, since their blocks were. */
+  public boolean hasReadOnlyCached() {
+    return !hasReadPassing;
+  }
+
   /** Says which way a scan goes on from each block, until this is closed. */
   public void expectScan(boolean descending) {
     step = descending ? -1 : 1;
@@ -134,9 +144,10 @@ public final class CachedReader implements BlockSource {
 
   private Block read(
       Run run, long offset, int length, int plainLength, @Nullable BlockingReads direct) {
-    Block held = fetched == null ? null : fetched.get(run, offset);
+    FetchedBlocks.Held held = fetched == null ? null : fetched.get(run, offset);
     if (held != null) {
-      return held;
+      hasReadPassing |= held.passes();
+      return held.block();
     }
     int roomBytes = Math.max(length, plainLength);
     if (roomBytes > leftBytes) {
@@ -179,7 +190,7 @@ public final class CachedReader implements BlockSource {
     if (isFetching && fetched != null) {
       boolean passes =
           run.isBeyondMemory && run.isLeaf(offset, block) && pool.sightings.add(run, offset);
-      if (fetched.add(run, offset, block) && passes) {
+      if (fetched.add(run, offset, block, passes) && passes) {
         return;
       }
     }
@@ -198,18 +209,6 @@ public final class CachedReader implements BlockSource {
     stretchOf = run;
   }
 
-  /** Those children, each of the run at its index, are read next. Returns whether there are any. */
-  public boolean expect(Run[] runs, @Nullable Item[] pointers) {
-    int count = 0;
-    for (Item pointer : pointers) {
-      count += pointer == null ? 0 : 1;
-    }
-    if (count > 1) {
-      pool.cache.warm(runs, pointers);
-    }
-    return count > 0;
-  }
-
   /** The bytes of a note of {@link GroupRoots}, if the cache has it. */
   public @Nullable Block note(long name) {
     int length = pool.cache.getNote(name, room, used);
@@ -226,6 +225,7 @@ public final class CachedReader implements BlockSource {
     leftBytes = Long.MAX_VALUE;
     fetched = null;
     isFetching = false;
+    hasReadPassing = false;
     step = 0;
     stretchOf = null;
     pool.giveBack(this);

@@ -21,7 +21,7 @@ public final class FetchedBlocks {
   /** More is left to the cache. */
   private static final int MOST_BYTES = 1 << 20;
 
-  private final Map<Place, Block> blocks = new HashMap<>(4);
+  private final Map<Place, Held> blocks = new HashMap<>(4);
   private int bytes;
   private int limitBytes;
 
@@ -34,6 +34,9 @@ public final class FetchedBlocks {
   private @Nullable Place oversized;
 
   private record Place(long file, long offset) {}
+
+  /** One that passes was not put into the cache. */
+  record Held(Block block, boolean passes) {}
 
   /**
    * Returns how much more than usual the fetch for that miss may read: the block, and twice what
@@ -56,27 +59,27 @@ public final class FetchedBlocks {
   }
 
   public synchronized int bytes() {
-    Block large = oversized == null ? null : blocks.get(oversized);
-    return bytes + (large == null ? 0 : large.end() - large.start());
+    Held large = oversized == null ? null : blocks.get(oversized);
+    return bytes + (large == null ? 0 : large.block.end() - large.block.start());
   }
 
-  synchronized @Nullable Block get(Run run, long offset) {
+  synchronized @Nullable Held get(Run run, long offset) {
     return blocks.get(new Place(run.file.number, offset));
   }
 
   /** Returns whether it is kept until the call ends. */
-  synchronized boolean add(Run run, long offset, Block block) {
+  synchronized boolean add(Run run, long offset, Block block, boolean passes) {
     int length = block.end() - block.start();
     Place place = new Place(run.file.number, offset);
     readBytes += length;
     if (length <= limitBytes - bytes) {
-      blocks.put(place, copyOf(block));
+      blocks.put(place, new Held(copyOf(block), passes));
       bytes += length;
       return true;
     } else if (RunFile.placeOf(place.file, offset) == missedPlace) {
       // The cache gets it too, since the call's next miss lets go of it.
       boolean hasOwnArray = length > CachedReader.ROOM_BYTES;
-      blocks.put(place, hasOwnArray ? block : copyOf(block));
+      blocks.put(place, new Held(hasOwnArray ? block : copyOf(block), false));
       oversized = place;
     }
     return false;

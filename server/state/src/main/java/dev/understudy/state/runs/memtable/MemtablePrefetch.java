@@ -16,8 +16,14 @@ public record MemtablePrefetch(RunWorker worker) implements Prefetch.GroupWarmer
     for (int i = 0; i < count; i++) {
       links[i] = Memtable.hashOf(GroupKeys.of(names[i]), worker.tableSeed);
     }
+    long[] owners = new long[count];
     for (int i = 0; i < count; i++) {
-      Memtable table = ((Layers) backings[i]).active;
+      owners[i] = ((Layers) backings[i]).cacheOwner;
+    }
+    sum += worker.readers.rows.warm(owners, links, count);
+    for (int i = 0; i < count; i++) {
+      // A call that finds its group in the cache seldom looks further.
+      Memtable table = areCalls[i] && owners[i] >= 0 ? null : ((Layers) backings[i]).active;
       tables[i] = table;
       sum += table == null || areCalls[i] ? 0 : table.arena.touchRoom();
     }
