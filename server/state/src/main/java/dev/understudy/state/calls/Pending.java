@@ -18,22 +18,25 @@ final class Pending {
   private static final int WORTH_SHRINKING = 256;
 
   private static final int INDEX = 0;
-  private static final int GROUPS = 1;
-  private static final int BYTES = 2;
-  private static final int ID_HASH = 3;
-  private static final int ENTRY = 4;
+  private static final int BYTES = 1;
+  private static final int ID_HASH = 2;
+  private static final int ENTRY = 3;
 
   /** The number of the newest earlier write in the same bucket. */
-  private static final int EARLIER = 5;
+  private static final int EARLIER = 4;
 
   /** The number of the newest write whose id hashes to this slot. */
-  private static final int BUCKET = 6;
+  private static final int BUCKET = 5;
 
-  private static final int FACTS = 7;
+  private static final int FACTS = 6;
 
   private final Slots<Entry> entries;
   private int slots = SMALL;
-  private long[] facts = new long[SMALL * FACTS];
+
+  /**
+   * Those of each slot, and then each slot's groups, since every read goes through all of those.
+   */
+  private long[] facts = new long[SMALL * (FACTS + 1)];
 
   /** Writes are numbered from 1, so a link to one that has left needs no clearing. */
   private long first = 1;
@@ -50,7 +53,11 @@ final class Pending {
 
   /** Reads what the next write or its removal needs. The caller must keep the sum. */
   int warm() {
-    return (int) (fact(first, INDEX) + fact(first, BUCKET) + fact(first + size, BUCKET));
+    return (int)
+        (fact(first, INDEX)
+            + fact(first, BUCKET)
+            + fact(first + size, BUCKET)
+            + facts[groupsAt(first + size)]);
   }
 
   int size() {
@@ -69,9 +76,16 @@ final class Pending {
     return fact(first + place, INDEX);
   }
 
-  /** The {@link Uncommitted#bitsOf bits} of the groups that it changed. */
-  long groups(int place) {
-    return fact(first + place, GROUPS);
+  /**
+   * The newest place between two, not counting the upper, whose write may have changed the group
+   * with those {@link Uncommitted#bitsOf bits}. It is below the lower if there is none.
+   */
+  int newestWith(long bits, int from, int to) {
+    int place = to - 1;
+    while (place >= from && (facts[groupsAt(first + place)] & bits) != bits) {
+      place--;
+    }
+    return place;
   }
 
   /** The size of its changes and its result. */
@@ -105,7 +119,7 @@ final class Pending {
     int at = slot(number) * FACTS;
     facts[at + ENTRY] = entries.add(entry);
     facts[at + INDEX] = entry.index();
-    facts[at + GROUPS] = groups;
+    facts[groupsAt(number)] = groups;
     facts[at + BYTES] = bytes;
     Write write = entry.write();
     facts[at + ID_HASH] = write == null || SystemCommand.isIn(write) ? number : hashOf(write);
@@ -129,12 +143,17 @@ final class Pending {
     int oldSlots = slots;
     long[] oldFacts = facts;
     slots = newSlots;
-    facts = new long[slots * FACTS];
+    facts = new long[slots * (FACTS + 1)];
     for (long number = first; number < first + size; number++) {
       int old = (int) number & (oldSlots - 1);
       System.arraycopy(oldFacts, old * FACTS, facts, slot(number) * FACTS, EARLIER);
+      facts[groupsAt(number)] = oldFacts[oldSlots * FACTS + old];
       link(number);
     }
+  }
+
+  private int groupsAt(long number) {
+    return slots * FACTS + slot(number);
   }
 
   private long fact(long number, int which) {

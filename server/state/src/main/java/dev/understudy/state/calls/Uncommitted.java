@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * A partition's rows with the changes of the writes that have run and are not yet applied.
  *
  * <p>Most calls read no group that such a write has changed. So changes stay as they are logged,
- * and go into a {@link Layer} only when a read may need them. Two bits for each group tell.
+ * and go into a {@link Layer} only when a read may need them. Four bits for each group tell. A
+ * backlog has hundreds of them, so a read of a group that few have changed layers only those.
  */
 final class Uncommitted {
   static final long ALL_GROUPS = -1;
@@ -27,8 +28,11 @@ final class Uncommitted {
   /** What a get may spend on searching, in bytes of changes. Beyond it the layer is cheaper. */
   private static final int SEARCHED_BYTES = 1024;
 
-  /** The same for a scan, in writes. */
-  private static final int SEARCHED_WRITES = 256;
+  /** The same for any read, in writes that it passes over. */
+  private static final int SEARCHED_WRITES = 1024;
+
+  /** Layering so many bytes of changes costs about as much as one more write. */
+  private static final int BYTES_LIKE_A_WRITE = 256;
 
   private final Groups applied;
   private final Pending pending;
@@ -46,6 +50,10 @@ final class Uncommitted {
   private long appliedBytes;
 
   private @Nullable Layer layer;
+
+  /** How many writes have gone into layers for one read, less those that were applied since. */
+  private int layeredInPassing;
+
   private long runningGroups;
   private boolean runningIsLayered;
 
@@ -76,8 +84,8 @@ final class Uncommitted {
   }
 
   static long bitsOf(byte[] name) {
-    int hash = Arrays.hashCode(name) * 0x9E3779B9;
-    return 1L << (hash >>> 26) | 1L << (hash >>> 20);
+    long hash = Arrays.hashCode(name) * 0x9E3779B97F4A7C15L;
+    return 1L << (hash >>> 58) | 1L << (hash >>> 52) | 1L << (hash >>> 46) | 1L << (hash >>> 40);
   }
 
   private static boolean mayHold(long groups, long bits) {
@@ -107,44 +115,69 @@ final class Uncommitted {
 
   /** A group's rows for reading, given those that are applied. */
   Rows latest(byte[] name, long bits, Rows below) {
-    if (hasUnlayeredChanges(bits)) {
-      catchUp();
+    if (!mayHold(unlayeredGroups, bits)) {
+      return throughLayer(name, bits, below);
+    } else if (!maySearch(bits)) {
+      return caughtUp(name, bits, below);
     }
+    List<Entry> newestFirst = new ArrayList<>();
+    for (int place = pending.newestWith(bits, layered, pending.size());
+        place >= layered;
+        place = pending.newestWith(bits, layered, place)) {
+      layeredInPassing += 1 + pending.bytes(place) / BYTES_LIKE_A_WRITE;
+      // That is as much work as layering all for good. And a scan must not go through the layer
+      // before that has all of its group, since its visitor's reads could add the rest.
+      if (layeredInPassing >= pending.size() - layered || isLayered(name, bits)) {
+        return caughtUp(name, bits, below);
+      }
+      newestFirst.add(pending.entry(place));
+    }
+    return newestFirst.isEmpty()
+        ? throughLayer(name, bits, below)
+        : underOnly(newestFirst, name, below);
+  }
+
+  /** Whether the pending writes alone have the group's unlayered changes, and are few enough. */
+  private boolean maySearch(long bits) {
+    return !mayHold(runningGroups, bits) && pending.size() - layered <= SEARCHED_WRITES;
+  }
+
+  private Rows underOnly(List<Entry> newestFirst, byte[] name, Rows below) {
+    Layer passing = new Layer(tableSeed);
+    Groups target = group -> new Over(group, passing, null);
+    for (int i = newestFirst.size() - 1; i >= 0; i--) {
+      Changes.apply(newestFirst.get(i), target);
+    }
+    return new Over(name, passing, below);
+  }
+
+  private Rows caughtUp(byte[] name, long bits, Rows below) {
+    catchUp();
     return throughLayer(name, bits, below);
   }
 
-  /** A few dozen writes together set nearly all bits, so each is asked by itself. */
-  private boolean hasUnlayeredChanges(long bits) {
-    if (!mayHold(unlayeredGroups, bits)) {
-      return false;
-    } else if (mayHold(runningGroups, bits) || pending.size() - layered > SEARCHED_WRITES) {
-      return true;
-    }
-    for (int place = layered; place < pending.size(); place++) {
-      if (mayHold(pending.groups(place), bits)) {
-        return true;
-      }
-    }
-    return false;
+  private Rows throughLayer(byte[] name, long bits, Rows below) {
+    return isLayered(name, bits) ? new Over(name, null, below) : below;
   }
 
-  private Rows throughLayer(byte[] name, long bits, Rows below) {
-    return mayHold(layeredGroups, bits) ? new Over(name, below) : below;
+  private boolean isLayered(byte[] name, long bits) {
+    return mayHold(layeredGroups, bits) && layer != null && layer.has(name);
   }
 
   /** One row. A busy group's summary is in its newest write, and is read there without a layer. */
   byte @Nullable [] get(byte[] name, long bits, Rows below, byte[] key) {
-    if (!mayHold(unlayeredGroups, bits) || mayHold(runningGroups, bits)) {
+    if (!mayHold(unlayeredGroups, bits) || !maySearch(bits)) {
       return latest(name, bits, below).get(key);
     }
     int bytesLeft = SEARCHED_BYTES;
-    for (int place = pending.size() - 1; place >= layered; place--) {
-      boolean mayHaveIt = mayHold(pending.groups(place), bits);
-      bytesLeft -= mayHaveIt ? pending.bytes(place) + 1 : 1;
+    for (int place = pending.newestWith(bits, layered, pending.size());
+        place >= layered;
+        place = pending.newestWith(bits, layered, place)) {
+      bytesLeft -= pending.bytes(place) + 1;
       if (bytesLeft < 0) {
         return latest(name, bits, below).get(key);
       }
-      byte[] slot = mayHaveIt ? Changes.lastSlot(pending.entry(place), name, key) : null;
+      byte[] slot = Changes.lastSlot(pending.entry(place), name, key);
       if (slot != null) {
         return Slot.value(slot);
       }
@@ -174,6 +207,7 @@ final class Uncommitted {
 
   /** The oldest write has been applied, and is about to leave those that are pending. */
   void onOldestApplied() {
+    layeredInPassing = Math.max(0, layeredInPassing - 1);
     if (layered == 0) {
       unlayeredGroups = pending.size() == 1 ? 0 : unlayeredGroups;
       return;
@@ -194,7 +228,7 @@ final class Uncommitted {
   }
 
   private void catchUp() {
-    Groups target = name -> new Over(name, null);
+    Groups target = name -> new Over(name, null, null);
     for (; layered < pending.size(); layered++) {
       Changes.apply(pending.entry(layered), target);
       layeredBytes += pending.entry(layered).weightBytes();
@@ -205,6 +239,7 @@ final class Uncommitted {
     }
     layeredGroups |= unlayeredGroups;
     unlayeredGroups = 0;
+    layeredInPassing = 0;
   }
 
   private Layer presentLayer() {
@@ -218,14 +253,18 @@ final class Uncommitted {
     /** Null in a handle that only takes changes. */
     private final @Nullable Rows below;
 
-    Over(byte[] name, @Nullable Rows below) {
-      super(name, presentLayer());
+    /** Null if it uses the present layer. */
+    private final @Nullable Layer own;
+
+    Over(byte[] name, @Nullable Layer own, @Nullable Rows below) {
+      super(name, own == null ? presentLayer() : own);
+      this.own = own;
       this.below = below;
     }
 
     @Override
     protected Layer layer() {
-      return presentLayer();
+      return own == null ? presentLayer() : own;
     }
 
     @Override

@@ -52,6 +52,10 @@ public final class GroupTable implements Groups {
     return new Group(name);
   }
 
+  boolean has(byte[] name) {
+    return new Group(name).group != null;
+  }
+
   /** It goes through all hashes, and opens only the groups that have the prefix's tag. */
   @Override
   public List<byte[]> names(byte[] prefix, int limit) {

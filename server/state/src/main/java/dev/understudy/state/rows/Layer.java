@@ -18,6 +18,11 @@ public final class Layer {
     slots = new GroupTable(tableSeed);
   }
 
+  /** Whether it has any change to that group. */
+  public boolean has(byte[] name) {
+    return slots.has(name) || rangesOf(name) != null;
+  }
+
   @Nullable TreeMap<byte[], byte[]> rangesOf(byte[] name) {
     return ranges == null ? null : ranges.get(name);
   }

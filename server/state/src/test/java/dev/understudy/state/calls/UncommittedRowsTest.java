@@ -1,6 +1,8 @@
 package dev.understudy.state.calls;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertSame;
 
 import dev.understudy.api.Rows;
 import dev.understudy.env.Slots;
@@ -8,7 +10,11 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.state.rows.Changes;
 import dev.understudy.state.rows.GroupTable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -17,6 +23,7 @@ class UncommittedRowsTest {
   private final GroupTable applied = new GroupTable(1);
   private final GroupTable expected = new GroupTable(2);
   private final Pending pending = new Pending(new Slots<>());
+  private final Random scans = new Random(0);
   private Changes changes = new Changes(new Write(0, 0, 0, 0, new byte[0]));
   private Uncommitted rows = new Uncommitted(applied, pending, 3, () -> changes);
 
@@ -30,6 +37,52 @@ class UncommittedRowsTest {
   @ValueSource(ints = {1, 3, 200})
   void aCallThatMissedLeavesNoTrace(int groups) {
     runCalls(groups, true);
+  }
+
+  @Test
+  void aScanInABacklogLeavesTheWritesOfOtherGroupsAlone() {
+    for (long index = 1; index <= 300; index++) {
+      runPut(index % 100, index / 100);
+    }
+
+    assertEquals(List.of("2[0]", "1[0]", "0[0]"), contentsOf(latest(Rows.key(7))));
+    Rows untouched = applied.rows(Rows.key(120));
+    assertSame(untouched, rows.latest(Rows.key(120), Uncommitted.bitsOf(Rows.key(120)), untouched));
+    assertEquals(0, rows.warmEnd(), "all writes were layered");
+  }
+
+  @Test
+  void aScanIsNotUpsetWhenItsVisitorHasAllWritesLayered() {
+    runPut(0, 5);
+    runPut(0, 7);
+    latest(Rows.key(0));
+    runPut(0, 1);
+    runPut(0, 6);
+    for (long group = 1; group < 50; group++) {
+      runPut(group, 0);
+    }
+
+    List<Long> seen = new ArrayList<>();
+    latest(Rows.key(0))
+        .ascend(
+            Rows.key(0),
+            Rows.key(9),
+            (key, value) -> rows.names(new byte[0], 1) != null && seen.add(Rows.number(key)));
+    assertEquals(List.of(1L, 5L, 6L, 7L), seen);
+  }
+
+  private void runPut(long group, long row) {
+    Write write = new Write(1, pending.size(), 0, 0, new byte[0]);
+    changes = new Changes(write);
+    changes.put(Rows.key(group), Rows.key(row), new byte[1]);
+    rows.onChanged(Uncommitted.bitsOf(Rows.key(group)));
+    Entry draft = new Entry(1, pending.size() + 1, 0, 0, write);
+    pending.add(draft.withEffect(changes.toEffect(new byte[0])), rows.runningGroups(), 0);
+    rows.onRan();
+  }
+
+  private Rows latest(byte[] name) {
+    return rows.latest(name, Uncommitted.bitsOf(name), applied.rows(name));
   }
 
   private void runCalls(int groups, boolean withMisses) {
@@ -98,10 +151,22 @@ class UncommittedRowsTest {
       }
       default -> {
         assertArrayEquals(model.get(key), rows.get(name, bit, applied.rows(name), key));
+        if (scans.nextInt(3) == 0) {
+          assertEquals(contentsOf(model), contentsOf(rows.latest(name, bit, applied.rows(name))));
+        }
         return;
       }
     }
     rows.onChanged(bit);
+  }
+
+  private static List<String> contentsOf(Rows group) {
+    List<String> all = new ArrayList<>();
+    group.descend(
+        Rows.key(0),
+        Rows.key(9),
+        (key, value) -> all.add(Rows.number(key) + Arrays.toString(value)));
+    return all;
   }
 
   private void applyOldest(int count) {
