@@ -93,6 +93,7 @@ final class GroupRows implements Rows, RowCache.Group {
 
   @Override
   public byte @Nullable [] get(byte[] key) {
+    layers.worker.readLead.onRead(1);
     KeyBound row = KeyBound.before(key);
     byte[] value = cached(row);
     if (value != RowCache.UNKNOWN) {
@@ -134,7 +135,7 @@ final class GroupRows implements Rows, RowCache.Group {
     CachedReader reader = layers.readerForCall();
     try {
       byte[] value = roots(reader).find(row, item) ? valueOf(item) : null;
-      if (reader.hasReadOnlyCached()) {
+      if (layers.worker.readLead.pays() && reader.hasReadOnlyCached()) {
         cacheForLearning().learn(this, row, value);
       }
       return value;
@@ -188,7 +189,12 @@ final class GroupRows implements Rows, RowCache.Group {
     if (changed != null) {
       changed.addRow(layers.partition, hash, row);
     }
-    if (owner() != 0) {
+    if (layers.isCalled) {
+      layers.worker.readLead.onChanged();
+    }
+    if (!layers.worker.readLead.pays()) {
+      layers.cacheOwner = 0;
+    } else if (owner() != 0) {
       cache().onChanged(this, row, value, at, length);
     }
   }
@@ -241,6 +247,9 @@ final class GroupRows implements Rows, RowCache.Group {
   private void scan(KeyBound start, KeyBound limit, boolean descending, Visitor visitor) {
     if (start.compareTo(limit) * (descending ? -1 : 1) >= 0) {
       return;
+    } else if (owner() == 0) {
+      scanLayers(start, limit, descending, visitor, 0);
+      return;
     }
     KeyBound next = start;
     int rows = 0;
@@ -282,20 +291,25 @@ final class GroupRows implements Rows, RowCache.Group {
     CachedReader reader = layers.readerForCall();
     KeyBound lastRow = new KeyBound().set(start);
     int rows = earlierRows;
+    boolean learns = worker.readLead.pays();
     MergedCursor items = null;
     try {
       items = merge(start, limit, descending, reader);
       reader.found.clear();
       boolean wanted = true;
       for (; wanted && nextRow(items, lastRow, descending); rows++) {
-        reader.found.add(items.item());
+        if (learns) {
+          reader.found.add(items.item());
+        }
         wanted = visitor.visit(items.item().low.key(), items.item().value());
       }
       worker.onScanned(descending, rows);
-      if (!wanted) {
-        readAhead(items, lastRow, reader.found);
+      if (learns) {
+        if (!wanted) {
+          readAhead(items, lastRow, reader.found);
+        }
+        learn(start, wanted ? limit : lastRow, descending, reader);
       }
-      learn(start, wanted ? limit : lastRow, descending, reader);
     } catch (CachedReader.Uncached uncached) {
       // A scan that is longer than was likely fetches as much again, so it misses only a few times.
       int more = Math.max(Math.max(1, rows), worker.likelyRows(descending) - rows);

@@ -87,6 +87,9 @@ public final class Layers implements StoreCalls.Backing, Groups {
   /** Whose its rows in the {@link RowCache} are, or 0 while it has none there. */
   public long cacheOwner;
 
+  /** Whether it gets calls, and so would have rows in that cache. */
+  boolean isCalled;
+
   /** Set by the loop, once an operator has given up the stored request ids. */
   volatile byte @Nullable [] replacedIds;
 
@@ -210,6 +213,7 @@ public final class Layers implements StoreCalls.Backing, Groups {
   @Override
   public void beforeCall(boolean mayMissNow, @Nullable Miss lastMiss) {
     mayMiss = mayMissNow;
+    isCalled = true;
     worker.hasDescended = false;
     if (lastMiss instanceof ColdRead read) {
       fetched = read.blocks;
@@ -263,6 +267,7 @@ public final class Layers implements StoreCalls.Backing, Groups {
   @Override
   public void afterLastCall() {
     cacheOwner = 0;
+    isCalled = false;
   }
 
   @Override

@@ -8,6 +8,7 @@ import dev.understudy.state.engine.Host;
 import dev.understudy.state.runs.block.CachedReader;
 import dev.understudy.state.runs.block.Item;
 import dev.understudy.state.runs.block.KeyBound;
+import dev.understudy.state.runs.block.ReadLead;
 import dev.understudy.state.runs.difference.ChangedGroups;
 import dev.understudy.state.runs.memtable.FrozenMemtable;
 import dev.understudy.state.runs.memtable.Memtable;
@@ -48,6 +49,7 @@ public final class RunWorker implements WorkQueue.Batches {
   final Backpressure behind;
   public final long tableSeed;
   public final CachedReader.Pool readers;
+  final ReadLead readLead = new ReadLead();
 
   /** When each {@link ColdRead} that has not ended began, oldest first. It is for the loop. */
   final ArrayDeque<Long> fetchingSince = new ArrayDeque<>();
@@ -143,6 +145,7 @@ public final class RunWorker implements WorkQueue.Batches {
 
   /** A call that runs aside may race with the worker, which only spoils a guess. */
   void onScanned(boolean descending, int rows) {
+    readLead.onRead(1 + rows);
     if (descending) {
       descendedRows = rows;
       hasDescended = true;
