@@ -1,5 +1,6 @@
 package dev.understudy.state.runs;
 
+import dev.understudy.env.Warmer;
 import dev.understudy.state.runs.block.KeyBound;
 import dev.understudy.state.runs.block.KeyRange;
 import dev.understudy.state.runs.block.LayerCursor;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * so it is not for the loop.
  */
 public final class GroupWalk {
+  /** A memtable's groups lie in the order of their first changes, so each would be a few misses. */
+  private static final int WARMED_TOGETHER = 32;
+
   /** The key of the present group, as runs have it. */
   public final KeyBound group = new KeyBound();
 
@@ -24,9 +28,10 @@ public final class GroupWalk {
   /** The key of each memtable's next group, with the prefix. */
   private final @Nullable KeyBound[] next;
 
-  private final List<TierWalk> tiers;
+  private final TierWalk[] tiers;
   private final LayerCursor[] cursors;
   private final MergedCursor items;
+  private final Warmer warmer = new Warmer();
 
   /**
    * The layers are newest first.
@@ -36,7 +41,7 @@ public final class GroupWalk {
   public GroupWalk(List<Memtable> tables, byte[] prefix, List<TierWalk> tiers) {
     this.tables = tables;
     this.prefix = prefix;
-    this.tiers = tiers;
+    this.tiers = tiers.toArray(TierWalk[]::new);
     sorted = new Memtable.Named[tables.size()][];
     passed = new int[tables.size()];
     next = new KeyBound[tables.size()];
@@ -53,6 +58,11 @@ public final class GroupWalk {
   }
 
   private @Nullable KeyBound nextIn(int table) {
+    int from = passed[table];
+    if (from % WARMED_TOGETHER == 0) {
+      int to = Math.min(from + WARMED_TOGETHER, sorted[table].length);
+      warmer.keep(tables.get(table).touch(sorted[table], from, to));
+    }
     return passed[table] < sorted[table].length
         ? SharedKeys.under(prefix, sorted[table][passed[table]].key())
         : null;

@@ -9,6 +9,7 @@ public final class BlockBuilder {
 
   private byte[] bytes = new byte[256];
   private int[] starts = new int[16];
+  private byte[] tail = {};
   private int length;
   private int count;
 
@@ -88,14 +89,18 @@ public final class BlockBuilder {
     } else {
       out.putRaw(bytes, 0, end);
     }
+    int width = narrow ? Character.BYTES : Integer.BYTES;
+    int tailBytes = width * (items + 1);
+    tail = tail.length < tailBytes ? new byte[2 * tailBytes] : tail;
     for (int i = 0; i <= items; i++) {
       int number = i < items ? starts[i] : items;
       if (narrow) {
-        out.putByte(number).putByte(number >>> Byte.SIZE);
+        Block.CHAR.set(tail, i * Character.BYTES, (char) number);
       } else {
-        out.putInt(number);
+        Block.INT.set(tail, i * Integer.BYTES, number);
       }
     }
+    out.putRaw(tail, 0, tailBytes);
   }
 
   /** Pointers go only all together. */

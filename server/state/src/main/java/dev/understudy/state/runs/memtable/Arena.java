@@ -66,6 +66,12 @@ public final class Arena {
     return array(address)[offset(address)];
   }
 
+  /** The same for the next line too. */
+  int touchTwoLines(int address) {
+    byte[] page = array(address);
+    return page[offset(address)] + page[Math.min(offset(address) + LINE_BYTES, page.length - 1)];
+  }
+
   /** The same for where the next allocation goes. */
   int touchRoom() {
     return room > 0 ? touch(next) : 0;

@@ -50,6 +50,16 @@ final class ItemOrder {
     return countOf(leaf) == 0 ? leaf : Arena.getInt(arena.array(leaf), at) & ~IS_GAP;
   }
 
+  /** Reads both ends of a leaf's items into the processor's cache. The caller must keep the sum. */
+  int touchItems(int leaf) {
+    byte[] array = arena.array(leaf);
+    int sum = 0;
+    for (int at = slotAt(leaf, 0), end = slotAt(leaf, countOf(leaf)); at < end; at += SLOT_BYTES) {
+      sum += arena.touchTwoLines(Arena.getInt(array, at + ADDRESS) & ~IS_GAP);
+    }
+    return sum;
+  }
+
   /** The last item that starts before the cut, or at it if that is allowed. */
   int floor(int group, KeyBound keyBound, boolean orAt, Item probe) {
     int head = headOf(group);
@@ -70,7 +80,10 @@ final class ItemOrder {
     }
     int low = 0;
     int high = countOf(head) - 1;
-    // Most new keys are the highest.
+    // A summary row is mostly the lowest, and most new keys are the highest.
+    if (high > 1 && !startsBy(head, 1, keyBound, orAt, probe)) {
+      high = 0;
+    }
     for (int middle = high; low <= high; middle = (low + high) >>> 1) {
       if (startsBy(head, middle, keyBound, orAt, probe)) {
         low = middle + 1;

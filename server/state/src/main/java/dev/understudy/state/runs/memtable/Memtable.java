@@ -167,6 +167,22 @@ public final class Memtable {
     return sorted;
   }
 
+  /** Reads some of those groups into the processor's cache. The caller must keep the sum. */
+  public int touch(Named[] groups, int from, int to) {
+    int[] leaves = new int[to - from];
+    int sum = 0;
+    for (int i = from; i < to; i++) {
+      leaves[i - from] = order.firstLeaf(groups[i].group);
+    }
+    for (int leaf : leaves) {
+      sum += arena.touchTwoLines(leaf);
+    }
+    for (int leaf : leaves) {
+      sum += order.touchItems(leaf);
+    }
+    return sum;
+  }
+
   /** Whether it has an item for the key that follows the cut. That is then read. */
   public boolean get(int group, KeyBound key, Item into) {
     return holds(group, order.floor(group, key, true, into), key, into);
