@@ -42,7 +42,11 @@ public final class LeaderReachability {
   private final ArrayDeque<Long> leaderChangesNanos = new ArrayDeque<>();
   private long leaderTerm;
   private boolean led;
+
+  /** When this manager last lost or found a leader, and how long it had been without one then. */
   private long ledSinceNanos;
+
+  private long unledNanos;
   private long handingOverUntilNanos;
   private boolean weighingDue;
 
@@ -55,11 +59,15 @@ public final class LeaderReachability {
     this.raft = raft;
     this.id = id;
     this.isDown = isDown;
+    ledSinceNanos = env.nanos();
   }
 
   public void onGroupChanged() {
-    ledSinceNanos = led ? ledSinceNanos : env.nanos();
-    led = raft.leader() != null;
+    if (led != (raft.leader() != null)) {
+      led = !led;
+      unledNanos = env.nanos() - ledSinceNanos;
+      ledSinceNanos = env.nanos();
+    }
     if (raft.leader() != null && raft.term() != leaderTerm) {
       leaderTerm = raft.term();
       leaderChangesNanos.add(env.nanos());
@@ -120,10 +128,14 @@ public final class LeaderReachability {
     weighAfter(weight > 0 ? Math.max(OFFER_EVERY_NANOS, patienceNanos()) : FIRST_PATIENCE_NANOS);
   }
 
-  /** A node that was given up may be on its way back, and this manager may have been with it. */
+  /**
+   * A node that was given up may be on its way back. A manager that was away with it has yet to
+   * learn that, so it gives the connections as long to return as it was away itself.
+   */
   private boolean hasLasted(int node, Said said) {
     long now = env.nanos();
     return now - said.sinceNanos >= patienceNanos()
+        && now - ledSinceNanos >= Math.min(unledNanos, REDIAL_NANOS)
         && ((!isDown.test(node) && !said.wasDown)
             || now - Math.max(said.sinceNanos, ledSinceNanos) >= REDIAL_NANOS);
   }
