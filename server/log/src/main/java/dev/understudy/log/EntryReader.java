@@ -1,6 +1,7 @@
 package dev.understudy.log;
 
 import static dev.understudy.log.PartitionLog.NO_PLACE;
+import static dev.understudy.log.PartitionLog.SPAN_PER_BYTE;
 
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
@@ -20,8 +21,11 @@ import org.jspecify.annotations.Nullable;
  * the log, so partitions that replay or catch up at once read it about once, not once each.
  */
 final class EntryReader {
-  /** One round covers this much of the log. */
-  private static final int WINDOW_BYTES = 4 << 20;
+  /** One round covers this much of the log, or more for a large request. */
+  private static final int LEAST_WINDOW_BYTES = 4 << 20;
+
+  /** Outside a stretch, a turn of the loop answers this much more than the log grew. */
+  private static final int BYTES_PER_TURN = 2 << 20;
 
   /** A sparse partition gets this many sections even if they lie beyond the window. */
   private static final int LEAST_SECTIONS = 8;
@@ -130,13 +134,14 @@ final class EntryReader {
           ++rounds % FAIR_ROUND == 0
               ? candidates.get(0)
               : Collections.min(candidates, Comparator.comparingLong(Request::address));
+      long windowEnd = first.address + windowBytes(first);
       long bytes = 0;
       for (Request request : candidates) {
-        if (!sharesARound(request, first)
+        if (!sharesARound(request, first, windowEnd)
             || (request.stretch == null && bytes >= log.bufferBytes())) {
           waiting.add(request);
         } else if (request.partition.placeOf(request.fromIndex) == request.address) {
-          Job job = plan(request, first.address + WINDOW_BYTES);
+          Job job = plan(request, windowEnd);
           jobs.add(job);
           bytes += job.excerpt.sizeBytes();
         } else {
@@ -155,9 +160,14 @@ final class EntryReader {
     }
   }
 
-  private static boolean sharesARound(Request request, Request first) {
+  private long windowBytes(Request first) {
+    long wanted = first.stretch == null ? (long) SPAN_PER_BYTE * first.maxBytes : 0;
+    return Math.max(LEAST_WINDOW_BYTES, Math.min(4 * log.bufferBytes(), wanted));
+  }
+
+  private static boolean sharesARound(Request request, Request first, long windowEnd) {
     return request.stretch == null
-        ? request.address >= first.address && request.address < first.address + WINDOW_BYTES
+        ? request.address >= first.address && request.address < windowEnd
         : request.stretch.equals(first.stretch);
   }
 
@@ -194,8 +204,8 @@ final class EntryReader {
 
   private void answerSome(ArrayDeque<Job> jobs, long loggedBytes) {
     for (long bytes = 0; !jobs.isEmpty(); ) {
-      SharedLogRange sharedLogRange = jobs.element().request.stretch;
-      if (sharedLogRange != null && bytes >= sharedLogRange.bytesPerTurn() + loggedBytes) {
+      SharedLogRange stretch = jobs.element().request.stretch;
+      if (bytes >= (stretch == null ? BYTES_PER_TURN : stretch.bytesPerTurn()) + loggedBytes) {
         long end = log.segments.usedEnd();
         log.env.schedule(0, () -> answerSome(jobs, Math.max(0, log.segments.usedEnd() - end)));
         return;

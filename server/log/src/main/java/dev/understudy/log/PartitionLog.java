@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public interface PartitionLog {
   long NO_PLACE = -1;
 
+  /** A read passes over about so many bytes of all partitions for each that it may return. */
+  int SPAN_PER_BYTE = 16;
+
   /** The last position that is no longer held. It rises when old segments are dropped. */
   long baseIndex();
 

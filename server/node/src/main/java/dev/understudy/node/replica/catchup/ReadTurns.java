@@ -1,6 +1,7 @@
 package dev.understudy.node.replica.catchup;
 
 import static dev.understudy.log.PartitionLog.NO_PLACE;
+import static dev.understudy.log.PartitionLog.SPAN_PER_BYTE;
 
 import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
@@ -11,11 +12,13 @@ import dev.understudy.node.replica.protocol.LogReader;
 import dev.understudy.node.replica.protocol.Replica;
 import dev.understudy.protocol.Entries;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class ReadTurns implements LogReader.Turns {
   public static final int CROWD = 32;
   static final int BATCH_BYTES = 256 << 10;
+
+  /** One of a few goes so many times as fast as the log grows, and needs half its absence. */
+  private static final int PACE = 3;
 
   /** What may always be under way, however slow the consumer is. */
   private static final int LEAST_BYTES = 4 * BATCH_BYTES;
@@ -56,6 +62,11 @@ public final class ReadTurns implements LogReader.Turns {
 
   private final Set<LogReader> awaited = new LinkedHashSet<>();
   private final Set<LogReader> reading = new HashSet<>();
+
+  /** Those of the few that are far behind. */
+  private final Map<LogReader, Batch> lastBatches = new HashMap<>();
+
+  private int batchBytes = BATCH_BYTES;
   private boolean grantDue;
   private long gathersUntilNanos;
   private boolean gathering;
@@ -72,6 +83,14 @@ public final class ReadTurns implements LogReader.Turns {
 
   /** Set while a stretch is under way. */
   private @Nullable Timer straggling;
+
+  /** Where a batch began, where the log ended then, and its limit. */
+  private record Batch(long place, long endPlace, int bytes) {
+    /** The limit with which it would have kept the pace, however long its round trip was. */
+    long bytesToGain(long nextPlace, long nextEndPlace) {
+      return (long) PACE * bytes * (nextEndPlace - endPlace) / Math.max(1, nextPlace - place);
+    }
+  }
 
   /**
    * Starts with no readers.
@@ -136,6 +155,7 @@ public final class ReadTurns implements LogReader.Turns {
   @Override
   public void leave(LogReader reader) {
     awaited.remove(reader);
+    lastBatches.remove(reader);
     if (reading.remove(reader) || waiting.remove(reader) != null) {
       grantSoon();
     }
@@ -189,15 +209,33 @@ public final class ReadTurns implements LogReader.Turns {
   }
 
   private void grantBatches() {
+    long roomBytes = (long) LEAST_BYTES / BATCH_BYTES * batchBytes;
     long batches =
-        Math.min(1 + mostBytes / usualBytes, Math.max(leastBatches, LEAST_BYTES / usualBytes));
+        Math.min(1 + mostBytes / usualBytes, Math.max(leastBatches, roomBytes / usualBytes));
     Set<LogReader> others = waiting.size() < CROWD ? waiting.keySet() : Set.of();
     while (reading.size() < batches && !(awaited.isEmpty() && others.isEmpty())) {
-      start((awaited.isEmpty() ? others : awaited).iterator().next(), BATCH_BYTES, null);
+      LogReader next = (awaited.isEmpty() ? others : awaited).iterator().next();
+      batchBytes = sizeBatchOf(next);
+      start(next, batchBytes, null);
     }
     if (waiting.size() >= CROWD) {
       awaitAll();
     }
+  }
+
+  /** A usual batch covers less of a busy log than is added to it in a round trip. */
+  private int sizeBatchOf(LogReader reader) {
+    long place = Objects.requireNonNull(waiting.get(reader));
+    long end = reader.replica().log.endPlace();
+    Batch last = lastBatches.remove(reader);
+    if (place == NO_PLACE || end - place <= (long) SPAN_PER_BYTE * BATCH_BYTES) {
+      return BATCH_BYTES;
+    }
+    long wanted =
+        last == null || awaited.contains(reader) ? mostBytes : last.bytesToGain(place, end);
+    int bytes = (int) Math.max(BATCH_BYTES, Math.min(mostBytes / SPAN_PER_BYTE, wanted));
+    lastBatches.put(reader, new Batch(place, end, bytes));
+    return bytes;
   }
 
   private void grantStretch() {

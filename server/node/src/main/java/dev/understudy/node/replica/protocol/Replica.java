@@ -515,7 +515,7 @@ public final class Replica extends Warmable {
 
   /** Whether its entries are applied only in the time that other partitions' writes leave. */
   boolean appliesAtLeisure() {
-    return !complete || (owesReplay && primary() == null);
+    return (!complete || owesReplay) && primary() == null;
   }
 
   public boolean isReplaying() {

@@ -40,16 +40,22 @@ import dev.understudy.state.machine.Position;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One replica on a real log, in a state that a whole cluster reaches only by rare timing. */
 class ReplicaTest {
   private static final long TERM = 1;
+  private static final Duration ROUND_TRIP = Duration.ofMillis(100);
+  private static final int BATCHES_PER_TRIP = 10;
   private static final Member MEMBER = new Member(1, 1, 1);
 
   private final World world = new World(1);
@@ -101,6 +107,18 @@ class ReplicaTest {
 
     assertTrue(copy.exists, "a copy of committed writes was discarded");
     assertEquals(TERM + 1, replica.log.termAt(replica.commitIndex()));
+  }
+
+  @Test
+  void aLearnerThatMustLeadReplaysAtLeisureNoMore() {
+    Replica replica = learner();
+    replica.start();
+    assertTrue(replica.appliesAtLeisure());
+
+    replica.configure(config(TERM + 1, replica.node.self, replica.node.self));
+
+    assertFalse(replica.isComplete());
+    assertFalse(replica.appliesAtLeisure());
   }
 
   @Test
@@ -175,6 +193,78 @@ class ReplicaTest {
     assertEquals(2 * ReadTurns.CROWD, served.size());
   }
 
+  /** In each round trip the log grows by 6 MB, as a busy node's does in a tenth of a second. */
+  @ParameterizedTest
+  @CsvSource({"15, 225", "2, 32", "1, 16"})
+  void aFewReadersThatAreFarBehindOvertakeABusyLog(int few, int partitions) {
+    Replica replica = learner(real -> real, LogSettings.DEFAULTS);
+    NodeLog log = replica.node.parts.log();
+    ReadTurns turns = new ReadTurns(env, 4, 24 << 20, () -> 0);
+    List<DistantReader> readers =
+        IntStream.range(0, few)
+            .mapToObj(each -> new DistantReader(replica, log.partition(1 + each), turns))
+            .toList();
+    int missed = 20;
+
+    for (int trips = 0; readers.stream().anyMatch(each -> !each.isDone); trips++) {
+      assertTrue(trips < 2 * missed, "they took longer than they had been away");
+      for (int batch = 0; batch < BATCHES_PER_TRIP; batch++) {
+        int bytes = (6 << 20) / BATCHES_PER_TRIP / partitions;
+        readers.forEach(each -> appendUncached(each.log, bytes));
+        appendUncached(replica.log, bytes * (partitions - few));
+        world.runFor(ROUND_TRIP.dividedBy(BATCHES_PER_TRIP));
+      }
+      if (trips == missed) {
+        readers.forEach(DistantReader::join);
+      }
+    }
+  }
+
+  private static void appendUncached(PartitionLog log, int bytes) {
+    long index = log.lastIndex() + 1;
+    log.uncacheThrough(index - 1);
+    log.append(new Entry(TERM, index, 0, 0, new Write(1, index, 0, 0, new byte[bytes])));
+  }
+
+  /** Asks for its next batch a round trip after the last, until one has reached the end. */
+  private final class DistantReader implements LogReader {
+    final PartitionLog log;
+    private final Replica replica;
+    private final ReadTurns turns;
+    private long nextIndex = 1;
+    boolean isDone;
+
+    DistantReader(Replica replica, PartitionLog log, ReadTurns turns) {
+      this.replica = replica;
+      this.log = log;
+      this.turns = turns;
+    }
+
+    @Override
+    public Replica replica() {
+      return replica;
+    }
+
+    void join() {
+      turns.join(this, log.placeOf(nextIndex));
+    }
+
+    @Override
+    public void readBatch(int maxBytes, @Nullable SharedLogRange sharedLogRange) {
+      long lastIndex = log.lastIndex();
+      log.readRuns(
+          nextIndex,
+          maxBytes,
+          sharedLogRange,
+          runs -> {
+            turns.onRead(runs);
+            nextIndex = runs.get(runs.size() - 1).lastIndex() + 1;
+            isDone = nextIndex >= lastIndex;
+            env.schedule(ROUND_TRIP.toNanos(), isDone ? () -> turns.leave(this) : this::join);
+          });
+    }
+  }
+
   private record NotingReader(Replica replica, int number, Consumer<Integer> onTurn)
       implements LogReader {
     @Override
@@ -216,7 +306,11 @@ class ReplicaTest {
   }
 
   private Replica learner(UnaryOperator<PartitionState> states) {
-    NodeLog log = await(ready -> SharedLog.open(env, 0, LogSettings.TINY, Observer.NONE, ready));
+    return learner(states, LogSettings.TINY);
+  }
+
+  private Replica learner(UnaryOperator<PartitionState> states, LogSettings settings) {
+    NodeLog log = await(ready -> SharedLog.open(env, 0, settings, Observer.NONE, ready));
     Switchboard switchboard = new Switchboard(env, 0, log.self());
     NodeState state =
         await(
