@@ -1,7 +1,6 @@
 package dev.understudy.state.runs.compaction;
 
 import dev.understudy.env.BlockingReads;
-import dev.understudy.env.Warmer;
 import dev.understudy.state.runs.GroupWalk;
 import dev.understudy.state.runs.Shard;
 import dev.understudy.state.runs.block.SharedKeys;
@@ -18,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes one run out of frozen memtables of a shard. */
 public final class Flush extends Rewrite {
-  /** A memtable of up to this size stays in the processor's caches while it is walked in order. */
-  private static final int CACHED_BYTES = 4 << 20;
-
   /** It is set once it has ended. */
   public @Nullable Run made;
 
@@ -31,7 +27,6 @@ public final class Flush extends Rewrite {
 
   private final boolean isShared;
   private final long nowHour;
-  private final Warmer warmer = new Warmer();
   private int begun;
   private @Nullable GroupWalk walk;
 
@@ -84,9 +79,7 @@ public final class Flush extends Rewrite {
     FrozenMemtable newest = frozen.get(begun);
     List<Memtable> tables = new ArrayList<>(1);
     while (begun < frozen.size() && frozen.get(begun).state() == newest.state()) {
-      Memtable table = frozen.get(begun++).table();
-      warmer.keep(table.bytes() <= CACHED_BYTES ? table.touchAll() : 0);
-      tables.add(table);
+      tables.add(frozen.get(begun++).table());
     }
     if (!isShared) {
       return new GroupWalk(tables, SharedKeys.NO_PREFIX, List.of());

@@ -77,20 +77,6 @@ public final class Arena {
     return room > 0 ? touch(next) : 0;
   }
 
-  /** The same for all of it, in the order in which the processor fetches quickest. */
-  int touchAll() {
-    int sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += pages[i].length;
-    }
-    for (int i = 0; i < count; i++) {
-      for (int at = 0; at < pages[i].length; at += LINE_BYTES) {
-        sum += pages[i][at];
-      }
-    }
-    return sum;
-  }
-
   static int offset(int address) {
     return address & (PagePool.PAGE_BYTES - 1);
   }

@@ -48,15 +48,6 @@ public final class Memtable {
     return arena.bytes() + (long) Long.BYTES * groups.length;
   }
 
-  /** Reads it all into the processor's cache, which is quicker than a few searches in it. */
-  public int touchAll() {
-    int sum = arena.touchAll();
-    for (int at = 0; at < groups.length; at += Long.BYTES) {
-      sum += (int) groups[at];
-    }
-    return sum;
-  }
-
   /** Has its pages reused, unless an export may still read them. */
   public void release() {
     if (!isExported) {
