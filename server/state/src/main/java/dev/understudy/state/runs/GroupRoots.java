@@ -35,7 +35,6 @@ public final class GroupRoots {
   private final GroupRows group;
   private final KeyBound key;
   final CachedReader reader;
-  private boolean hasConsulted;
   private boolean hasSearched;
 
   /** The key is the group's in those runs. Any thread may use it. */
@@ -45,19 +44,9 @@ public final class GroupRoots {
     this.runs = runs;
     this.reader = reader;
     roots = new Block[runs.length];
-    long lacking = group.layers.worker.readers.cache.lacking(runs, key);
-    for (; lacking != 0; lacking &= lacking - 1) {
-      roots[Long.numberOfTrailingZeros(lacking)] = ABSENT;
-    }
-  }
-
-  private void consultNote() {
-    if (!hasConsulted) {
-      hasConsulted = true;
-      Block note = group.layers.hasNotes ? reader.note(group.noteName()) : null;
-      if (note != null) {
-        take(note);
-      }
+    Block note = group.layers.hasNotes ? reader.note(group.noteName()) : null;
+    if (note != null) {
+      take(note);
     }
   }
 
@@ -100,9 +89,6 @@ public final class GroupRoots {
       Block root = in(i);
       if (root != null && runs[i].find(root, row, reader, into)) {
         return true;
-      } else if (root != null) {
-        // Until here a note would have cost as much as the one leaf that it could spare.
-        consultNote();
       }
     }
     return false;
@@ -115,7 +101,6 @@ public final class GroupRoots {
 
   /** Adds a cursor for each run that has the group to so many, and returns their new number. */
   int addCursors(LayerCursor[] cursors, int earlier, boolean descending, KeyBound start) {
-    consultNote();
     int count = earlier;
     for (int i = 0; i < runs.length; i++) {
       LayerCursor cursor = cursorIn(i, descending, start);

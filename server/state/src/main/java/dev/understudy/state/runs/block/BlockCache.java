@@ -1,7 +1,6 @@
 package dev.understudy.state.runs.block;
 
 import dev.understudy.state.runs.GroupRoots;
-import dev.understudy.state.runs.file.Run;
 import dev.understudy.state.runs.file.RunFile;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -27,7 +26,7 @@ public final class BlockCache {
   private static final int ALLOCATOR_BYTES = 64;
 
   private static final int FEWEST_LARGE_CHUNKS = 16;
-  static final int PIECE_BYTES = LEAST_CHUNK_BYTES / 4;
+  private static final int PIECE_BYTES = LEAST_CHUNK_BYTES / 4;
 
   /** As a divisor. A longer block would push out too much, or be gone before it is used. */
   private static final int LONGEST_SHARE = 8;
@@ -97,41 +96,6 @@ public final class BlockCache {
 
   public void putNote(long name, byte[] note, int length) {
     enter(NOTES, name, note, 0, length);
-  }
-
-  /**
-   * Takes the words of a {@link GroupFilter}. The run knows their address, so they need no slot.
-   */
-  synchronized void putFilter(Run run, byte[] words) {
-    long address = reserve(run.file.number, ~run.start, words.length);
-    chunkAt(address).put(startOf(address), words);
-    run.filterWords = words.length / Long.BYTES;
-    run.filterAddress = address;
-  }
-
-  /**
-   * Has a bit for each of the first 64 runs whose filter is here, and says that it lacks a group.
-   */
-  public synchronized long lacking(Run[] runs, KeyBound group) {
-    long hash = GroupFilter.hashOf(group);
-    long bits = GroupFilter.bitsOf(hash);
-    long lacking = 0;
-    for (int i = 0; i < Math.min(runs.length, Long.SIZE); i++) {
-      Run run = runs[i];
-      long address = run.filterAddress;
-      if (isEntryOf(address, run.file.number, ~run.start)) {
-        int at = startOf(address) + GroupFilter.wordOf(hash, run.filterWords) * Long.BYTES;
-        long missing = bits & ~chunkAt(address).getLong(at);
-        // A branch on the word would keep the next run's miss from overlapping with this one's.
-        lacking |= (missing | -missing) >>> 63 << i;
-        if (isDueAgain(address)) {
-          byte[] words = new byte[lengthAt(address)];
-          chunkAt(address).get(startOf(address), words);
-          putFilter(run, words);
-        }
-      }
-    }
-    return lacking;
   }
 
   private synchronized int copyOut(long file, long offset, byte[] into, int at) {
@@ -245,11 +209,8 @@ public final class BlockCache {
   }
 
   private boolean isOf(long slot, long hash, long file, long offset) {
-    return ((slot ^ hash) & TAG_MASK) == 0 && isEntryOf(slot >>> TAG_BITS, file, offset);
-  }
-
-  private boolean isEntryOf(long address, long file, long offset) {
-    if (next - address > capacity) {
+    long address = slot >>> TAG_BITS;
+    if (((slot ^ hash) & TAG_MASK) != 0 || next - address > capacity) {
       return false;
     }
     ByteBuffer chunk = chunkAt(address);

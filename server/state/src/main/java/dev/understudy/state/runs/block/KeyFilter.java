@@ -47,7 +47,7 @@ public final class KeyFilter {
     return true;
   }
 
-  static long hashOf(KeyBound key) {
+  private static long hashOf(KeyBound key) {
     long hash = Checksums.of(key.bytes, key.at, key.length) * 0x9E3779B97F4A7C15L;
     return hash ^ (hash >>> 32);
   }

@@ -79,11 +79,6 @@ public final class Run {
    */
   public long deadBytes;
 
-  // Where its shard's BlockCache has had a filter of its groups, if ever. That cache's lock guards
-  // these.
-  public long filterAddress;
-  public int filterWords;
-
   /** A few pointers. Threads may race to read it, since a record's fields are final. */
   private @Nullable Block root;
 

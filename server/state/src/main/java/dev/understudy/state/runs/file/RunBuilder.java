@@ -7,7 +7,6 @@ import dev.understudy.state.compression.Compressor;
 import dev.understudy.state.compression.Zstandard;
 import dev.understudy.state.runs.block.BlockBuilder;
 import dev.understudy.state.runs.block.BlockCache;
-import dev.understudy.state.runs.block.GroupFilter;
 import dev.understudy.state.runs.block.Item;
 import dev.understudy.state.runs.block.KeyBound;
 import dev.understudy.state.runs.block.KeyFilter;
@@ -60,7 +59,6 @@ public final class RunBuilder {
   private final BlockBuilder root = new BlockBuilder();
   private final Encoder groupBody = new Encoder(256);
   private final Encoder pointerBody = new Encoder(256);
-  private final GroupFilter groupFilter = new GroupFilter();
   private final Item probe = new Item();
   private final Encoder plain = new Encoder(0);
   private final Compressor compressor = new Compressor();
@@ -83,7 +81,7 @@ public final class RunBuilder {
    * @param isLowest whether it lies on nothing. Large groups' rows then get no filters, as a get
    *     that reaches it mostly hits.
    * @param compresses whether blocks of rows are compressed. Those that lead to them never are.
-   * @param cache gets the blocks that stay plain, as they are made, and a {@link GroupFilter}
+   * @param cache gets the blocks that stay plain, as they are made
    */
   public record Style(boolean isLowest, boolean compresses, @Nullable BlockCache cache) {
     public static final Style PLAIN_LOWEST = new Style(true, false, null);
@@ -167,9 +165,6 @@ public final class RunBuilder {
           .roomFor(0, Item.size(key.length, groupBody.length()))
           .add(Item.ROW, key, groupBody.array(), 0, groupBody.length());
       root.clear();
-      if (style.cache != null) {
-        groupFilter.add(key);
-      }
       lastGroup.set(key, true);
       firstGroup = firstGroup == null ? key.copy() : firstGroup;
     }
@@ -212,10 +207,6 @@ public final class RunBuilder {
     Run.Seal seal = Run.Seal.in(file, runChecksum.getValue());
     Run run = new Run(file, runStart, treeBytes, rootLength, idsLength, tally, seal);
     run.savedBytes = savedBytes;
-    BlockCache cache = style.cache;
-    if (cache != null) {
-      groupFilter.leaveIn(cache, run);
-    }
     beginRun();
     return run;
   }
@@ -258,7 +249,6 @@ public final class RunBuilder {
     hasDeletions = false;
     savedBytes = 0;
     firstGroup = null;
-    groupFilter.clear();
     lastGroup.set(KeyRange.START);
     runChecksum.reset();
   }
