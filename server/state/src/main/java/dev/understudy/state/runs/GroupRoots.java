@@ -35,6 +35,7 @@ public final class GroupRoots {
   private final GroupRows group;
   private final KeyBound key;
   final CachedReader reader;
+  private final Item found = new Item();
   private boolean hasSearched;
 
   /** The key is the group's in those runs. Any thread may use it. */
@@ -74,7 +75,6 @@ public final class GroupRoots {
     Block root = roots[index];
     if (root == null) {
       Run run = runs[index];
-      Item found = new Item();
       boolean isThere = run.find(run.root(reader.directory), key, reader.directory, found);
       root = isThere ? Block.inside(found) : ABSENT;
       roots[index] = root;

@@ -24,6 +24,7 @@ public final class GroupWalk {
   private final byte[] prefix;
   private final Memtable.Named[][] sorted;
   private final int[] passed;
+  private final Memtable.SlotCursor[] inTables;
 
   /** The key of each memtable's next group, with the prefix. */
   private final @Nullable KeyBound[] next;
@@ -44,9 +45,11 @@ public final class GroupWalk {
     this.tiers = tiers.toArray(TierWalk[]::new);
     sorted = new Memtable.Named[tables.size()][];
     passed = new int[tables.size()];
+    inTables = new Memtable.SlotCursor[tables.size()];
     next = new KeyBound[tables.size()];
     for (int i = 0; i < sorted.length; i++) {
       sorted[i] = tables.get(i).sortedGroups();
+      inTables[i] = tables.get(i).ascendingCursor();
       next[i] = nextIn(i);
     }
     cursors = new LayerCursor[tables.size() + tiers.size()];
@@ -88,7 +91,7 @@ public final class GroupWalk {
     int count = 0;
     for (int i = 0; i < next.length; i++) {
       if (isPresent(next[i])) {
-        cursors[count++] = tables.get(i).cursor(sorted[i][passed[i]++].group(), false, null);
+        cursors[count++] = inTables[i].restartIn(sorted[i][passed[i]++].group());
         next[i] = nextIn(i);
       }
     }

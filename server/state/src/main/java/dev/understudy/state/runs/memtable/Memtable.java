@@ -255,23 +255,32 @@ public final class Memtable {
     }
   }
 
-  /** Without a place it ascends from the first item. */
-  public LayerCursor cursor(int group, boolean descending, @Nullable KeyBound from) {
-    return new SlotCursor(group, descending, from);
+  public LayerCursor cursor(int group, boolean descending, KeyBound from) {
+    SlotCursor cursor = new SlotCursor(descending);
+    cursor.group = group;
+    cursor.search(from);
+    return cursor;
   }
 
-  private final class SlotCursor extends LayerCursor {
-    private final int group;
+  /** It has no item until it {@linkplain SlotCursor#restartIn starts} in a group. */
+  public SlotCursor ascendingCursor() {
+    return new SlotCursor(false);
+  }
+
+  /** Walks a group's items. */
+  public final class SlotCursor extends LayerCursor {
+    private int group;
     private int place = ItemOrder.NONE;
 
-    SlotCursor(int group, boolean descending, @Nullable KeyBound from) {
+    private SlotCursor(boolean descending) {
       super(descending);
-      this.group = group;
-      if (from == null) {
-        advance();
-      } else {
-        search(from);
-      }
+    }
+
+    /** Goes to the first item of a group. */
+    public SlotCursor restartIn(int next) {
+      group = next;
+      goTo(order.after(group, ItemOrder.NONE));
+      return this;
     }
 
     @Override
