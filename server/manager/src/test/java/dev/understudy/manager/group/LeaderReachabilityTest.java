@@ -1,6 +1,7 @@
 package dev.understudy.manager.group;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -52,7 +53,7 @@ class LeaderReachabilityTest {
 
   private void findLeaderAfter(int millis) {
     follow(first);
-    world.runFor(ofMillis(5_000));
+    world.runFor(ofSeconds(5));
     follow(null);
     hearTheNodeFor(millis);
     follow(first);
