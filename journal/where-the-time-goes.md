@@ -315,3 +315,85 @@ In the round at half the rate, the managers had changed their leader just before
 
 The question: on separate machines, with 1,350 partitions and no streams, does 4ad75f803 wait longer than release 0.6 around a rack's and a zone's loss near its peak, what do those writes wait for, and do two loops use the cores that one leaves idle?
 One machine cannot say. It has no tunnels and no uneven hosts, and nine nodes on it do not show the 20 s that 18 machines once did. 18 nodes are the fewest with three zones in which a rack is a small part and a node has a fleet's peers.
+
+### The answer
+
+**Its peak is 5% above release 0.6's, and both wait 8 s when a zone goes before a rack is whole again.** One partition of 4ad75f803 waited 28 s. Two loops carry less than one.
+
+These are 18 nodes of 4 cores in nine racks, with TLS, 22.5 million users and 28 clients on 14 machines (`checks/bench/fleet/18-nodes.toml`). All builds had the same machines. A rack is killed for 10 s, and 30 s after its restart a zone is cut off for 15 s.
+*High* is 750,000 writes/s, which is 80% of the peak, and *full* is the brief's rate for each node, 562,000. Each column is one run. All 1,860 million requests passed the check, and the runs took 110 core-hours.
+
+| Longest write wait, s | Release 0.6 | 4ad75f803 | The same, on 0.6's data and with its client |
+|---|---|---|---|
+| The peak, thousands of writes/s | 880 | 922 | |
+| **High:** p50 / p99 in ms with no fault | 86 / 557 | 66 / 410 | 90 / 344 |
+| Thousands carried then | 710 | 750 | 750 |
+| No fault | 1.7 | 2.4 | 0.8 |
+| A rack killed | 0.9 | Flawed | 2.6 |
+| A zone and the leader cut off; their return | 8.2; 1.9 | 6.1; 2.4 | **28**, one partition; 8.7 for others |
+| Calls refused in that round | 11% | 5.6% | 6.7% |
+| **Full:** p50 / p99 with no fault | 45 / 852 | 47 / 205 | |
+| No fault; a rack killed | 2.2; 2.1 | 0.7; flawed | |
+| A zone cut off; its return | 7.7; 3.6 | 1.3; 4.7 | |
+
+In the flawed cells (5.3 and 3.4 s) the script that drove the run started its next step on every node in the very second of the kill, and took most of their cores. `rounds` now waits. The last column's nodes had just been restarted, and its warm-up waited 8.6 s.
+
+This is the middle column.
+
+| | Preload | Peak | No fault high | Rack returns high | Zone cut high | Zone returns high | No fault full | Zone cut full | Zone returns full | Check |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Thousands of writes/s offered |  | 934 | 750 | 738 | 624 | 657 | 563 | 562 | 434 |  |
+| Carried | 1,015 | 922 | 750 | 739 | 624 | 658 | 562 | 560 | 435 |  |
+| Requests refused or given up, in the whole round |  | 6,343,349 | 6,703,338 | 6,703,338 | 6,703,338 | 6,703,338 | 5,121,498 | 5,121,498 | 5,121,498 |  |
+| **Seconds taken / the limit** | 155 / 30 | 26 / 4.4 | 26 / 3.6 | 31 / 4.2 | 16 / 1.8 | 31 / 3.8 | 25 / 2.7 | 16 / 1.6 | 31 / 2.5 | 63 / 6.1 |
+| **Half / 90% / the last machine finished, s** | 152 / 154 / 155 | 26 / 26 / 26 | 26 / 26 / 26 | 31 / 31 / 31 | 16 / 16 / 16 | 31 / 31 / 31 | 25 / 25 / 25 | 16 / 16 / 16 | 31 / 31 / 31 | 55 / 61 / 63 |
+| Half / 90% / the last returning node at work again, s |  |  |  | never / never / never |  | 12 / 18 / 18 |  |  | 23 / 28 / 28 |  |
+| **A write: p50 / p99, ms** |  | 156 / 983 | 66 / 410 | 98 / 524 | 172 / 1,835 | 102 / 524 | 47 / 205 | 86 / 688 | 70 / 1,573 |  |
+| The bare path: p50 / p99 |  | 9.6 / 74 | 9.6 / 83 | 9.0 / 78 | 9.2 / 64 | 9.0 / 75 | 9.5 / 79 | 9.0 / 78 | 9.5 / 53 |  |
+| **The longest write wait on half / 90% / all of the loads, s** |  | 1.8 / 1.9 / 1.9 | 1.8 / 2.4 / 2.4 | 1.3 / 1.4 / 1.7 | 6.1 / 6.1 / 6.1 | 1.9 / 2.3 / 2.4 | 0.7 / 0.7 / 0.7 | 1.2 / 1.2 / 1.3 | 4.6 / 4.7 / 4.7 |  |
+| **Computing,** % of the nodes' cores: Understudy / collector and compiler | 30 / 7.3 | 46 / 2.6 | 41 / 1.8 | 43 / 4.3 | 35 / 2.7 | 40 / 2.6 | 37 / 1.6 | 34 / 2.4 | 36 / 2.7 | 45 / 2.0 |
+| **Sending** | 25 | 25 | 29 | 26 | 16 | 25 | 29 | 17 | 26 | 20 |
+| **Disk:** in the kernel / idle meanwhile | 4.1 / 1.2 | 2.8 / 0.7 | 2.7 / 0.8 | 3.3 / 0.8 | 2.4 / 0.6 | 3.9 / 1.0 | 3.0 / 1.2 | 2.5 / 0.8 | 3.5 / 1.4 | 1.4 / 0.6 |
+| Measuring, and all else | 3.3 | 2.8 | 2.8 | 3.0 | 2.3 | 2.8 | 2.9 | 2.2 | 2.9 | 2.9 |
+| **Waiting:** for the host / for work | 4.0 / 25 | 5.4 / 14 | 5.8 / 16 | 4.8 / 16 | 3.7 / 37 | 5.2 / 19 | 6.2 / 19 | 4.5 / 37 | 6.1 / 22 | 5.6 / 23 |
+| A node's loop, % of one core: runs / waits for a core | 63 / 20 | 65 / 30 | 66 / 28 | 63 / 29 | 47 / 19 | 59 / 28 | 66 / 24 | 46 / 19 | 62 / 24 | 39 / 29 |
+| Its workers together | 54 / 41 | 113 / 48 | 91 / 54 | 100 / 53 | 83 / 35 | 95 / 50 | 77 / 51 | 74 / 36 | 72 / 47 | 135 / 27 |
+| A load's loop | 40 / 3.8 | 90 / 10 | 76 / 14 | 77 / 11 | 79 / 9.5 | 77 / 11 | 66 / 14 | 65 / 8.6 | 66 / 8.9 |  |
+| The mean write waits for, ms: client and network / the primary's queue / logs and backups |  | 103 / 107 / 0.2 | 17 / 71 / 0.0 | 37 / 91 / 0.0 | 133 / 151 / 0.0 | 53 / 81 / 0.0 | 14 / 42 / 1.5 | 41 / 101 / 0.0 | 58 / 141 / 0.0 |  |
+| Reconfigurations | 6,966 | 502 | 232 | 1,298 | 3,236 | 3,982 | 776 | 3,191 | 7,367 | 994 |
+| The host took, %: of the last machine / of the median one | 3.8 / 1.9 | 2.2 / 2.3 | 2.8 / 3.0 | 4.9 / 3.2 | 5.6 / 4.3 | 2.0 / 2.2 | 20 / 3.9 | 3.9 / 2.9 | 2.3 / 2.5 | 9.8 / 1.3 |
+| The slowest node during the longest wait: its mean write, what its host took, partitions that it led |  | 0.3 s, 55%, 22 | 0.4 s, 57%, 23 | 0.1 s, 2%, 71 | 0.7 s, 2%, 108 | 0.2 s, 55%, 34 | 0.2 s, 55%, 5 | 0.4 s, 2%, 128 | 1.5 s, 40%, 171 |  |
+| **Why the last were last** | A slower machine | More work than the cores can do | A slower machine that led | Not traced | The survivors' queues, with uneven primaries | Slower machines | A slower machine | The fault | [A wrong change of leader](bugs/returning-manager-takes-the-lead.md) | |
+
+The networks carried 3.1 GB/s, which allows 5.2 million writes/s. A read waits for its partition's commits too, so the row of steps books most of the backups' time as the primary's queue.
+
+`look` prints each node's primaries, thousands of writes and queue in ms for each second. These are six of the twelve survivors of the cut at the high rate. The third loses half of its time to its host.
+
+| Second | | | | | | |
+|---|---|---|---|---|---|---|
+| 0 | 41 / 16 / 52 | 115 / 51 / 79 | 13 / 6 / 114 | 137 / 56 / 89 | 58 / 29 / 73 | 47 / 22 / 36 |
+| 1 | 96 / 29 / 442 | 124 / 67 / 311 | 34 / 13 / 550 | 137 / 80 / 258 | 108 / 23 / 395 | 112 / 30 / 511 |
+| 2 | 96 / 43 / 406 | 168 / 79 / 183 | 34 / 18 / 534 | 211 / 88 / 114 | 96 / 32 / 694 | 112 / 47 / 426 |
+| 4 | 96 / 56 / 85 | 168 / 57 / 93 | 34 / 15 / 70 | 211 / 85 / 96 | 96 / 34 / 738 | 112 / 56 / 873 |
+| 6 | 96 / 51 / 78 | 168 / 71 / 105 | 34 / 17 / 90 | 211 / 86 / 93 | 96 / 52 / 1,855 | 112 / 47 / 93 |
+
+### What it says
+
+1. **The 20 s of the earlier slice were no cost of a write.** The two builds' loops and workers take the same time within a twentieth.
+2. **A returned rack is not whole after 30 s,** with either build, so the zone's loss is a second fault. Its partitions have one member, and wait 8 s for a second copy.
+3. **In the 28 s** one partition had gone to a node of that rack, and none of its calls was ever run. The node carried 50,000 writes/s of others meanwhile. The logs do not say what it waited for.
+4. **At 80% of the peak, two zones cannot carry three zones' load.** The survivors took 600,000 to 625,000 writes/s, and the clients refused the rest.
+5. **All threads wait for a core.** At the peak a node's four cores go to the workers (1.13), the tunnel (0.9), the loop (0.65), merges (0.23) and the collector (0.08). The loop waits for a core for another 0.3, and 0.55 are idle.
+
+### The loop's options
+
+These ran on the same machines, with 574fdf1cb. The first four shared their data, and the nodes were restarted between them. A peak is what 20 s at twice the full rate carried.
+
+| | As it was, first and last | Long TCP segments | Sockets and TLS on a thread | Both | Two loops, with long segments |
+|---|---|---|---|---|---|
+| The peak, thousands of writes/s | 817; 870 | 941 | 909 | 940 | 775 |
+| p50 / p99 at the full rate, ms | 61 / 279 | 49 / 164 | 70 / 188 | 66 / 188 | 63 / 229 |
+| Thousands of packets a second from a node, then | 13.8 | 8.5 | 14.0 | 8.3 | 10.1 |
+| The hosts took at the peak, % | 4.8; 6.8 | 5.5 | 3.1 | 2.8 | 9.3 |
+
+The thread's 4% is about what the hosts took less in its run. The loads' loops ran for under half of their time, so they were not the limit.
