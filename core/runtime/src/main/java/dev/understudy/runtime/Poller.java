@@ -66,6 +66,7 @@ public final class Poller implements IoHandler {
 
   private final AtomicInteger readHolds = new AtomicInteger();
   private volatile @Nullable Thread awaitingRelease;
+  private @Nullable Runnable beforeRead;
 
   Poller(ThreadAwareExecutor loop, PacingTicks ticks) {
     this.ticks = ticks;
@@ -92,6 +93,11 @@ public final class Poller implements IoHandler {
     LockSupport.unpark(awaitingRelease);
   }
 
+  /** Runs one task when the sockets are next looked at. It is not for a loop that gathers. */
+  public void beforeNextRead(Runnable task) {
+    beforeRead = task;
+  }
+
   /** Asks the reader first whenever the channel has bytes. If it says false, Netty reads them. */
   public void offerReads(Channel channel, BooleanSupplier reader) {
     Objects.requireNonNull(byHandle.get(channel.unsafe())).reader = reader;
@@ -110,7 +116,13 @@ public final class Poller implements IoHandler {
     } else if (readHolds.get() > 0) {
       awaitRelease(context, now);
       return 0;
-    } else if (ticks.isPacing()) {
+    }
+    Runnable due = beforeRead;
+    if (due != null) {
+      beforeRead = null;
+      due.run();
+    }
+    if (ticks.isPacing()) {
       return epoll.run(NO_WAIT);
     }
     if (context.canBlock()) {

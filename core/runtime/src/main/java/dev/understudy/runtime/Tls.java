@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
@@ -46,6 +47,7 @@ public final class Tls {
 
   private static final Logger LOG = LoggerFactory.getLogger("tls");
   private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
+  private static final long USUAL_HANDSHAKE_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final Duration REMIND_EVERY = Duration.ofHours(1);
 
   /** A loop that signed for thousands of new connections would answer nobody for seconds. */
@@ -111,22 +113,24 @@ public final class Tls {
    *     ca.pem}, and must end the connection
    */
   public ChannelHandler accept(Channel channel, Runnable onDistrust) {
-    return handlers(channel, Side.LISTENER, onDistrust);
+    return handlers(channel, Side.LISTENER, USUAL_HANDSHAKE_NANOS, onDistrust);
   }
 
   /**
    * As {@link #accept}, for a listener that has something for callers without a certificate too.
    */
   public ChannelHandler acceptAnyone(Channel channel, Runnable onDistrust) {
-    return handlers(channel, Side.OPEN_LISTENER, onDistrust);
+    return handlers(channel, Side.OPEN_LISTENER, USUAL_HANDSHAKE_NANOS, onDistrust);
   }
 
-  /** As {@link #accept}, for a channel that this side dials. */
-  public ChannelHandler dial(Channel channel, Runnable onDistrust) {
-    return handlers(channel, Side.DIALER, onDistrust);
+  /** As {@link #accept}, for either end, and with that much time for the handshake. */
+  public ChannelHandler connect(
+      Channel channel, boolean dialed, long handshakeNanos, Runnable onDistrust) {
+    return handlers(channel, dialed ? Side.DIALER : Side.LISTENER, handshakeNanos, onDistrust);
   }
 
-  private ChannelHandler handlers(Channel channel, Side side, Runnable onDistrust) {
+  private ChannelHandler handlers(
+      Channel channel, Side side, long handshakeNanos, Runnable onDistrust) {
     Credentials keys = current;
     SslContext context =
         switch (side) {
@@ -135,6 +139,7 @@ public final class Tls {
           case DIALER -> keys.dialing;
         };
     SslHandler handler = context.newHandler(channel.alloc(), SIGNATURES);
+    handler.setHandshakeTimeout(handshakeNanos, TimeUnit.NANOSECONDS);
     TlsMemory.Meter meter = side == Side.DIALER ? null : memory.meter(handler);
     Predicate<List<Certificate>> admission =
         chain -> {

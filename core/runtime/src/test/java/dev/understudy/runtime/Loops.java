@@ -22,7 +22,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Starts loops for a test, and stops them after it. */
-final class Loops implements AutoCloseable {
+public final class Loops implements AutoCloseable {
   static final byte[] AS_CLIENT = {'c'};
   static final byte[] AS_PEER = {'p'};
 
@@ -76,7 +76,7 @@ final class Loops implements AutoCloseable {
     return env;
   }
 
-  static void on(RealEnvironment env, Runnable task) {
+  public static void on(RealEnvironment env, Runnable task) {
     env.call(
             () -> {
               task.run();

@@ -72,6 +72,7 @@ final class HandedConnection implements Connection, Severable {
         };
     if (handedBytes.addAndGet(length) > UnsentBytes.MAX_HELD_BYTES) {
       thread.order(send);
+      thread.post();
     } else {
       thread.orderForTick(send);
     }

@@ -99,6 +99,23 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     receiver = receivers.apply(this);
   }
 
+  /** Makes it the socket that {@link #close} closes. */
+  Channel own(Channel socket) {
+    channel = socket;
+    if (closed) {
+      closeSocket();
+    }
+    return socket;
+  }
+
+  /** As {@link #attach}, for a socket that is connected already. TLS then begins by itself. */
+  void attachActive(Channel socket, @Nullable Tls tls) {
+    attach(socket, tls);
+    if (tls == null && socket.isActive()) {
+      socket.pipeline().fireChannelActive();
+    }
+  }
+
   void attach(Channel socket, @Nullable Tls tls) {
     channel = socket;
     socket
@@ -109,16 +126,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
         .setAutoRead(reading);
     KeepAlive.enable(socket);
     socket.config().setOption(LINEAR_TIMEOUTS, 1);
+    socket.pipeline().addLast(this);
     if (tls != null) {
       Runnable shutOut = () -> loop.guard(() -> reject("its certificate is no longer trusted"));
-      socket.pipeline().addLast(dialed ? tls.dial(socket, shutOut) : tls.accept(socket, shutOut));
       // Thousands of processes that start together can keep each other waiting for long.
-      socket
-          .pipeline()
-          .get(SslHandler.class)
-          .setHandshakeTimeout(FIRST_FRAME_NANOS, TimeUnit.NANOSECONDS);
+      socket.pipeline().addLast(tls.connect(socket, dialed, FIRST_FRAME_NANOS, shutOut));
     }
-    socket.pipeline().addLast(this);
     if (closed) {
       closeSocket();
     } else if (!dialed) {

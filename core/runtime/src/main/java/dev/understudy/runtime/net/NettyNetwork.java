@@ -10,7 +10,6 @@ import dev.understudy.env.Throttle;
 import dev.understudy.runtime.Halt;
 import dev.understudy.runtime.Loop;
 import dev.understudy.runtime.RuntimeOptions;
-import dev.understudy.runtime.Tls;
 import dev.understudy.runtime.obituary.UdpObituaries;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -31,6 +30,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Dials and accepts one loop's TCP connections. */
 public final class NettyNetwork implements Network {
@@ -38,11 +39,9 @@ public final class NettyNetwork implements Network {
   private static final ChannelOption<Integer> SEGMENT_BYTES =
       new IntegerUnixChannelOption("TCP_MAXSEG", 6, 2);
 
-  /**
-   * Lifts {@link Connection#segmentLimit}, which saves packets where they may be larger. It is off
-   * because a path that loses those then stalls. See journal/sockets-off-the-loop.md.
-   */
-  private static final boolean JUMBO = Boolean.getBoolean("understudy.jumboFrames");
+  /** The property is for a path that may begin to lose long packets while connections are open. */
+  private static final boolean TRIES_JUMBO =
+      JumboTrial.couldGain() && !Boolean.getBoolean("understudy.shortSegments");
 
   private static final int ACCEPTS_PER_TURN = 256;
 
@@ -55,6 +54,8 @@ public final class NettyNetwork implements Network {
   /** One arena of 1 MiB chunks, where Netty's default would size itself by the machine's cores. */
   public final ByteBufAllocator allocator =
       new PooledByteBufAllocator(true, 1, 1, 8192, 7, 64, 8, false);
+
+  Predicate<InetAddress> triesJumbo = host -> TRIES_JUMBO && !host.isLoopbackAddress();
 
   private final RuntimeOptions options;
   private final HostNames names = new HostNames(InetAddress::getByName, System::nanoTime);
@@ -98,6 +99,7 @@ public final class NettyNetwork implements Network {
       Channel channel, ConnectionLimits admission, Function<Connection, Receiver> acceptor) {
     NettyConnection connection = new NettyConnection(this, admission, acceptor);
     connection.attach(channel, options.security().tls());
+    channel.pipeline().addFirst(new JumboTrial.Listener());
     channel.closeFuture().addListener(closed -> admission.onClosed(connection));
     admission.onAccepted(connection);
   }
@@ -130,16 +132,50 @@ public final class NettyNetwork implements Network {
   }
 
   private void dial(InetSocketAddress address, NettyConnection connection) {
-    Tls tls = options.security().tls();
+    if (triesJumbo.test(address.getAddress())) {
+      dialWithTrial(address, connection);
+    } else {
+      dialPlainly(address, connection);
+    }
+  }
+
+  private void dialPlainly(InetSocketAddress address, NettyConnection connection) {
+    dial(
+        address,
+        Connection.segmentLimit(!address.getAddress().isLoopbackAddress()).orElse(null),
+        connection,
+        channel -> connection.attach(channel, options.security().tls()));
+  }
+
+  private void dialWithTrial(InetSocketAddress address, NettyConnection connection) {
+    JumboTrial trial =
+        new JumboTrial.Dialler(
+            channel -> loop.guard(() -> connection.attachActive(channel, options.security().tls())),
+            () ->
+                loop.guard(
+                    () -> {
+                      if (!connection.isClosed()) {
+                        dialPlainly(address, connection);
+                      }
+                    }));
+    dial(
+        address,
+        JumboTrial.SEGMENT_BYTES,
+        connection,
+        channel -> connection.own(channel).pipeline().addLast(trial));
+  }
+
+  private void dial(
+      InetSocketAddress address,
+      @Nullable Integer segmentBytes,
+      NettyConnection connection,
+      Consumer<Channel> setUp) {
     new Bootstrap()
         .group(loop.netty())
         .disableResolver()
         .channel(EpollSocketChannel.class)
-        .option(
-            SEGMENT_BYTES,
-            Connection.segmentLimit(!JUMBO && !address.getAddress().isLoopbackAddress())
-                .orElse(null))
-        .handler(initializer(channel -> connection.attach(channel, tls)))
+        .option(SEGMENT_BYTES, segmentBytes)
+        .handler(initializer(setUp))
         .connect(address)
         .addListener(
             connected -> {

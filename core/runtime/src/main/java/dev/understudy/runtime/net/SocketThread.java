@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 
 /**
@@ -25,9 +26,11 @@ public final class SocketThread implements Network {
 
   private final Loop sockets;
   private final NettyNetwork network;
-  private final Queue<Runnable> orders = new ConcurrentLinkedQueue<>();
+  private final Queue<List<Runnable>> orders = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isCalled = new AtomicBoolean();
+  private final AtomicInteger postponedBytes = new AtomicInteger();
   private final Runnable onCalled = this::onCalled;
+  private final Runnable post = this::post;
   private final Runnable call = this::call;
   private final Runnable handOver = this::handOver;
 
@@ -36,6 +39,9 @@ public final class SocketThread implements Network {
 
   // The loop's.
   private final ArrayDeque<HandedConnection> due = new ArrayDeque<>();
+  private List<Runnable> unposted = new ArrayList<>();
+  private boolean isUrgent;
+  private boolean isDeliveryDue;
   private boolean isCallHeld;
   private long turnStartNanos;
 
@@ -43,7 +49,21 @@ public final class SocketThread implements Network {
     this.loop = loop;
     this.network = network;
     sockets = network.loop;
-    sockets.execute(() -> sockets.ticks.fetchWith(() -> sockets.guard(this::obey)));
+    sockets.execute(
+        () -> {
+          sockets.ticks.fetchWith(() -> sockets.guard(this::obey));
+          network.budget.endTurnsWith(this::beforeNextRead);
+        });
+  }
+
+  private void beforeNextRead(Runnable endTurn) {
+    sockets
+        .poller()
+        .beforeNextRead(
+            () -> {
+              network.budget.onPostponed(postponedBytes.getAndSet(0));
+              sockets.guard(endTurn);
+            });
   }
 
   @Override
@@ -56,6 +76,7 @@ public final class SocketThread implements Network {
                   tell(() -> connection.open(acceptor.apply(connection)));
                   return connection.accept(accepted);
                 }));
+    post();
   }
 
   @Override
@@ -71,23 +92,34 @@ public final class SocketThread implements Network {
     return network.obituaries;
   }
 
-  /** From the loop. The socket thread does this at once, after all earlier orders. */
+  /** From the loop. The socket thread does this when the turn is over, after all earlier orders. */
   void order(Runnable task) {
-    orders.add(task);
-    call();
+    isUrgent = true;
+    orderForTick(task);
   }
 
   /** As {@link #order}. But a thread that has ticks is not woken, and finds it at the next. */
   void orderForTick(Runnable task) {
-    orders.add(task);
-    if (sockets.ticks.fetches()) {
+    if (unposted.isEmpty()) {
+      loop.atEndOfTurn(post);
+    }
+    unposted.add(task);
+  }
+
+  /** Lets the socket thread begin on this turn's orders. */
+  void post() {
+    if (unposted.isEmpty()) {
       return;
-    } else if (!loop.ticks.holdsSends()) {
+    }
+    orders.add(unposted);
+    unposted = new ArrayList<>();
+    if (isUrgent || !(sockets.ticks.fetches() || loop.ticks.holdsSends())) {
       call();
-    } else if (!isCallHeld) {
+    } else if (!sockets.ticks.fetches() && !isCallHeld) {
       isCallHeld = true;
       loop.ticks.hold(call);
     }
+    isUrgent = false;
   }
 
   private void call() {
@@ -103,8 +135,8 @@ public final class SocketThread implements Network {
   }
 
   private void obey() {
-    for (Runnable task = orders.poll(); task != null; task = orders.poll()) {
-      task.run();
+    for (List<Runnable> turn = orders.poll(); turn != null; turn = orders.poll()) {
+      turn.forEach(Runnable::run);
     }
   }
 
@@ -131,16 +163,30 @@ public final class SocketThread implements Network {
 
   /** From the loop. The connection gets its say with the present batch, or in a turn of its own. */
   void deliverSoon(HandedConnection connection, boolean isInBatch) {
-    if (due.isEmpty() && !isInBatch) {
-      loop.atEndOfTurn(() -> loop.execute(this::deliver));
-    }
     due.add(connection);
+    if (!isInBatch) {
+      deliverNextTurn();
+    }
+  }
+
+  private void deliverNextTurn() {
+    if (!isDeliveryDue) {
+      isDeliveryDue = true;
+      loop.atEndOfTurn(
+          () -> {
+            isDeliveryDue = false;
+            loop.execute(this::deliver);
+          });
+    }
   }
 
   private void deliver() {
     if (turnStartNanos == 0) {
       turnStartNanos = System.nanoTime();
       loop.atEndOfTurn(() -> turnStartNanos = 0);
+    } else if (isTurnLong()) {
+      deliverNextTurn();
+      return;
     }
     List<HandedConnection> now = List.copyOf(due);
     due.clear();
@@ -154,6 +200,6 @@ public final class SocketThread implements Network {
 
   /** From the loop. See {@link ReadBudget#onPostponed}. */
   void onPostponed(int clientBytes) {
-    order(() -> network.budget.onSpent(clientBytes));
+    postponedBytes.addAndGet(clientBytes);
   }
 }
