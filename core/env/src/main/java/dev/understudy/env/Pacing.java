@@ -4,9 +4,9 @@ import java.util.function.DoubleSupplier;
 
 /**
  * Decides how long a node holds back what it sends, so that one wake-up, one sync and one packet to
- * each peer serve many calls. That costs latency, so the gap is 0 unless all of these hold: the
- * processors are getting scarce, many peers are active, and what they send comes in small pieces.
- * The measurements are in journal/pacing.md.
+ * each peer serve many calls. That costs latency, so the gap is 0 unless the processors are getting
+ * scarce and many peers are active. How much they send does not count, since the gap itself makes
+ * that grow. The measurements are in journal/pacing.md.
  */
 public final class Pacing {
   public static final long DEFAULT_LONGEST_GAP_NANOS = 8_000_000;
@@ -18,8 +18,6 @@ public final class Pacing {
 
   /** With fewer, frames fill by themselves as the load grows, and callers are often waiting. */
   private static final int LEAST_ACTIVE_PEERS = 6;
-
-  private static final int BATCHED_READ_BYTES = 8192;
 
   /** The gap grows from nothing to its longest between these shares of the processors. */
   private static final double AMPLE_SHARE = 0.4;
@@ -34,8 +32,6 @@ public final class Pacing {
   private long gapNanos;
   private long periodEndNanos;
   private int activePeers;
-  private long reads;
-  private long readBytes;
 
   /** What is counted for one connection with another server. */
   public static final class Peer {
@@ -53,27 +49,23 @@ public final class Pacing {
     this.busyShare = busyShare;
   }
 
-  public void onRead(Peer peer, int bytes) {
+  public void onRead(Peer peer) {
     if (peer.periodEndNanos != periodEndNanos) {
       peer.periodEndNanos = periodEndNanos;
       peer.reads = 0;
     }
     activePeers += ++peer.reads == ACTIVE_READS ? 1 : 0;
-    reads++;
-    readBytes += bytes;
   }
 
   /** The least time between two sendings, or 0. */
   public long gapNanos(long nowNanos) {
     if (nowNanos >= periodEndNanos) {
-      boolean sparse = activePeers >= LEAST_ACTIVE_PEERS && readBytes < reads * BATCHED_READ_BYTES;
-      long wanted = sparse ? (long) (longestGapNanos * scarcity()) : 0;
+      boolean gains = activePeers >= LEAST_ACTIVE_PEERS;
+      long wanted = gains ? (long) (longestGapNanos * scarcity()) : 0;
       // The gap lowers the share that it follows, so larger steps would swing.
-      gapNanos += (wanted - gapNanos) / (sparse ? 4 : 2);
+      gapNanos += (wanted - gapNanos) / (gains ? 4 : 2);
       periodEndNanos = nowNanos + PERIOD_NANOS;
       activePeers = 0;
-      reads = 0;
-      readBytes = 0;
     }
     return gapNanos < LEAST_GAP_NANOS ? 0 : gapNanos;
   }

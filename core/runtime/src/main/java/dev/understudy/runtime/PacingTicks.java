@@ -48,8 +48,8 @@ public final class PacingTicks {
     return fetches;
   }
 
-  public void onPeerRead(Pacing.Peer peer, int bytes) {
-    pacing.onRead(peer, bytes);
+  public void onPeerRead(Pacing.Peer peer) {
+    pacing.onRead(peer);
   }
 
   /** Makes the loop read again at once, so that a gap limits no copy's or client's bandwidth. */

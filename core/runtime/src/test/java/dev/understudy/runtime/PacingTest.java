@@ -29,37 +29,36 @@ class PacingTest {
   private final Pacing pacing = new Pacing(LONGEST, () -> busyShare);
   private long nowNanos;
 
-  /** Five seconds in which each peer sends that many bytes at that interval. */
-  private long gapAfter(int peerCount, int everyMillis, int bytes) {
+  /** Five seconds in which each peer sends at that interval. */
+  private long gapAfter(int peerCount, int everyMillis) {
     List<Pacing.Peer> peers = Stream.generate(Pacing.Peer::new).limit(peerCount).toList();
     for (int millis = 0; millis < 5000; millis += everyMillis) {
       nowNanos += everyMillis * MILLISECOND;
       pacing.gapNanos(nowNanos);
-      peers.forEach(peer -> pacing.onRead(peer, bytes));
+      peers.forEach(pacing::onRead);
     }
     return pacing.gapNanos(nowNanos);
   }
 
   @Test
   void theGapFollowsHowBusyTheMachineIs() {
-    assertEquals((double) LONGEST, (double) gapAfter(16, 5, 300), 0.01 * LONGEST);
+    assertEquals((double) LONGEST, (double) gapAfter(16, 5), 0.01 * LONGEST);
     busyShare = 0.7;
-    assertEquals(0.5 * LONGEST, (double) gapAfter(16, 5, 300), 0.01 * LONGEST);
+    assertEquals(0.5 * LONGEST, (double) gapAfter(16, 5), 0.01 * LONGEST);
     busyShare = 0.3;
-    assertEquals(0, gapAfter(16, 5, 300));
+    assertEquals(0, gapAfter(16, 5));
   }
 
   @Test
-  void fewPeersHeartbeatsAndFullFramesAreNeverPaced() {
-    assertEquals(0, gapAfter(2, 1, 300));
-    assertEquals(0, gapAfter(16, 50, 300));
-    assertEquals(0, gapAfter(16, 1, 20_000));
+  void fewPeersAndHeartbeatsAreNeverPaced() {
+    assertEquals(0, gapAfter(2, 1));
+    assertEquals(0, gapAfter(16, 50));
   }
 
   @Test
   void aLoopSendsOnceInAGapAndReadsTwice() {
-    gapAfter(16, 5, 300);
-    long gap = gapAfter(16, 5, 300);
+    gapAfter(16, 5);
+    long gap = gapAfter(16, 5);
     PacingTicks ticks = new PacingTicks();
     ticks.follow(pacing);
     List<String> sent = new ArrayList<>();
@@ -84,7 +83,7 @@ class PacingTest {
   void aPacedLoopKeepsHeldAndLargeFramesInOrder(boolean hasSocketThread) throws Exception {
     nowNanos = System.nanoTime();
     // This clock is then five seconds ahead, so the gap stays for that long.
-    gapAfter(16, 5, 300);
+    gapAfter(16, 5);
     Address address = Loops.freeAddress();
     RealEnvironment server =
         loops.start(

@@ -204,7 +204,7 @@ final class Endpoint extends Transmitter implements Connection, Runnable {
       }
     }
     if (process != null && asPeer != null) {
-      process.ticks.onPeerRead(asPeer, bytes);
+      process.ticks.onPeerRead(asPeer);
     }
     onConsumed(bytes);
     readDue = false;

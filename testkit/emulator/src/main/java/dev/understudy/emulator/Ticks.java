@@ -41,9 +41,9 @@ final class Ticks {
     }
   }
 
-  void onPeerRead(Pacing.Peer peer, long bytes) {
+  void onPeerRead(Pacing.Peer peer) {
     if (pacing != null) {
-      pacing.onRead(peer, (int) Math.min(bytes, Integer.MAX_VALUE));
+      pacing.onRead(peer);
     }
   }
 

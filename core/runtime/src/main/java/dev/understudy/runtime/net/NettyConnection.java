@@ -151,9 +151,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
       return;
     }
     int whole = Integer.BYTES + length;
-    if (loop.ticks.holdsSends()
-        && waiting == 0
-        && backlog.tryHold(network.allocator, frame, length)) {
+    if (loop.ticks.holdsSends() && backlog.tryHold(network.allocator, frame, length)) {
       return;
     }
     backlog.sendHeld();

@@ -73,7 +73,7 @@ final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
     if (rationed) {
       onRationedRead(bytes, full);
     } else {
-      ticks.onPeerRead(peer, bytes);
+      ticks.onPeerRead(peer);
     }
   }
 

@@ -25,6 +25,8 @@ final class UnsentBytes {
   /** Frames that wait for the moment of their tick. They do not count as a backlog. */
   private @Nullable ByteBuf held;
 
+  private int lastHeldBytes;
+
   /** Null until the other side is reached and, under TLS, identified. */
   private volatile @Nullable Channel socket;
 
@@ -46,11 +48,15 @@ final class UnsentBytes {
    * Keeps a frame for the moment that {@link PacingTicks} choose, unless that would keep too much.
    */
   boolean tryHold(ByteBufAllocator allocator, byte[] frame, int length) {
-    if (Integer.BYTES + length + (held == null ? 0 : held.readableBytes()) > MAX_HELD_BYTES) {
+    int whole = Integer.BYTES + length;
+    if (held != null && held.readableBytes() + whole > MAX_HELD_BYTES) {
+      sendHeld();
+    }
+    if (whole > MAX_HELD_BYTES || bytes() > 0) {
       return false;
     }
     if (held == null) {
-      held = allocator.directBuffer(2 * (Integer.BYTES + length));
+      held = allocator.directBuffer(Math.min(MAX_HELD_BYTES, 2 * Math.max(whole, lastHeldBytes)));
       loop.ticks.hold(sendHeld);
     }
     held.writeInt(length).writeBytes(frame, 0, length);
@@ -61,6 +67,7 @@ final class UnsentBytes {
     ByteBuf due = held;
     if (due != null) {
       held = null;
+      lastHeldBytes = due.readableBytes();
       add(due);
     }
   }
