@@ -72,7 +72,7 @@ abstract class JumboTrial extends ChannelInboundHandlerAdapter {
             () -> {
               if (!context.isRemoved()
                   && context.channel().isActive()
-                  && tcpOf(context).unacked() > 0) {
+                  && TcpCounts.acknowledgedBytes((EpollSocketChannel) context.channel()) < SEGMENT_BYTES) {
                 reset(context.channel());
               }
             },

@@ -205,7 +205,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   @Override
   public long lostSegments() {
     return ready && channel instanceof EpollSocketChannel socket && socket.isActive()
-        ? LostSegments.of(socket)
+        ? TcpCounts.lostSegments(socket)
         : 0;
   }
 
