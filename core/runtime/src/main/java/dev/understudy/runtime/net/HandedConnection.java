@@ -192,7 +192,7 @@ final class HandedConnection implements Connection, Severable {
     public void onFrame(byte[] bytes, int offset, int length) {
       byte[] frame = Arrays.copyOfRange(bytes, offset, offset + length);
       Identity proved = socket().identity();
-      boolean isGreeting = awaitsGreeting && !socket().isRationed();
+      boolean isGreeting = awaitsGreeting && !socket().sizes.isRationed();
       awaitsGreeting = false;
       if (isGreeting) {
         socket().setReading(false);

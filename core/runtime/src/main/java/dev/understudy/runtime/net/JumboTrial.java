@@ -72,7 +72,8 @@ abstract class JumboTrial extends ChannelInboundHandlerAdapter {
             () -> {
               if (!context.isRemoved()
                   && context.channel().isActive()
-                  && TcpCounts.acknowledgedBytes((EpollSocketChannel) context.channel()) < SEGMENT_BYTES) {
+                  && TcpCounts.acknowledgedBytes((EpollSocketChannel) context.channel())
+                      < SEGMENT_BYTES) {
                 reset(context.channel());
               }
             },

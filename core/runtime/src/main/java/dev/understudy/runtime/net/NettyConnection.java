@@ -54,7 +54,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   /** Null if it was dialed. */
   private final @Nullable ConnectionLimits admission;
 
-  private final ReadSizes sizes;
+  final ReadSizes sizes;
   private final UnfinishedFrame unfinished;
   private final UnsentBytes backlog;
   private final Receiver receiver;
@@ -99,12 +99,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     receiver = receivers.apply(this);
   }
 
-  /** Makes it the socket that {@link #close} closes. */
+  /** Comes before the socket's first read, at which Netty settles who sizes all of them. */
   Channel own(Channel socket) {
     channel = socket;
-    if (closed) {
-      closeSocket();
-    }
+    socket.config().setAllocator(network.allocator).setRecvByteBufAllocator(sizes);
     return socket;
   }
 
@@ -117,13 +115,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   }
 
   void attach(Channel socket, @Nullable Tls tls) {
-    channel = socket;
-    socket
-        .config()
-        .setAllocator(network.allocator)
-        .setRecvByteBufAllocator(sizes)
-        .setWriteBufferWaterMark(UnsentBytes.WATER_MARK)
-        .setAutoRead(reading);
+    own(socket).config().setWriteBufferWaterMark(UnsentBytes.WATER_MARK).setAutoRead(reading);
     KeepAlive.enable(socket);
     socket.config().setOption(LINEAR_TIMEOUTS, 1);
     socket.pipeline().addLast(this);
@@ -247,10 +239,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     if (admission != null && ending == null) {
       admission.onClient(this);
     }
-  }
-
-  boolean isRationed() {
-    return sizes.isRationed();
   }
 
   /** The socket's file descriptor, or 0 before it has one. */

@@ -2,6 +2,7 @@ package dev.understudy.runtime.net;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.env.Address;
@@ -104,9 +105,11 @@ class JumboTrialTest {
                         accepted.incrementAndGet();
                         return receiver;
                       }));
-      greet(client);
+      NettyConnection dialled = (NettyConnection) greet(client);
       assertArrayEquals(GREETING, heard.get(30, TimeUnit.SECONDS));
       assertEquals(1, accepted.get());
+      // Pacing counts the peers by their reads, and the sample was the first.
+      assertFalse(client.call(() -> dialled.sizes.staysWithin(2048)).join());
     }
   }
 
