@@ -19,8 +19,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -239,8 +241,11 @@ public final class ReadTurns implements LogReader.Turns {
   }
 
   private void grantStretch() {
+    // Those that matter more may be far ahead, and would otherwise wait for all the rest to come.
     long first =
-        waiting.values().stream().filter(place -> place != NO_PLACE).min(Long::compare).orElse(0L);
+        firstPlaceOf(reader -> reader.isCountedOn() || awaited.contains(reader))
+            .or(() -> firstPlaceOf(reader -> true))
+            .orElse(0L);
     if (Math.abs(first - stretchEnd) > stretchBytes) {
       // The crowd's entries may lie far closer together there.
       stretchBytes = Math.min(stretchBytes, 4 * LEAST_BYTES);
@@ -253,7 +258,7 @@ public final class ReadTurns implements LogReader.Turns {
     List<LogReader> within = new ArrayList<>();
     waiting.forEach(
         (reader, place) -> {
-          if (place < end) {
+          if (place < end && (place == NO_PLACE || place >= first - stretchBytes)) {
             within.add(reader);
           }
         });
@@ -262,6 +267,13 @@ public final class ReadTurns implements LogReader.Turns {
     inStretch = true;
     awaitAll();
     within.forEach(reader -> start(reader, mostBytes, sharedLogRange));
+  }
+
+  private Optional<Long> firstPlaceOf(Predicate<LogReader> isWanted) {
+    return waiting.entrySet().stream()
+        .filter(each -> each.getValue() != NO_PLACE && isWanted.test(each.getKey()))
+        .map(Map.Entry::getValue)
+        .min(Long::compare);
   }
 
   /** Nobody else gets a turn until those who have one are done. */

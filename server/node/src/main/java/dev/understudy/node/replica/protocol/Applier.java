@@ -139,6 +139,11 @@ public final class Applier implements LogReader {
   }
 
   @Override
+  public boolean isCountedOn() {
+    return !replica.appliesAtLeisure();
+  }
+
+  @Override
   public void readBatch(int maxBytes, @Nullable SharedLogRange sharedLogRange) {
     if ((replica.node.readBacks.isFull() && state.isBusy())
         || (replica.node.catchUps.replays().hasLongBatches()

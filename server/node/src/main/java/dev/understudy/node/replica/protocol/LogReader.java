@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
 public interface LogReader {
   Replica replica();
 
+  /** Whether its partition already counts on what it reads for, and may need it at any moment. */
+  default boolean isCountedOn() {
+    return false;
+  }
+
   /** See {@link PartitionLog#readRuns}. */
   void readBatch(int maxBytes, @Nullable SharedLogRange sharedLogRange);
 

@@ -193,6 +193,22 @@ class ReplicaTest {
     assertEquals(2 * ReadTurns.CROWD, served.size());
   }
 
+  @Test
+  void aMemberDoesNotWaitForACrowdOfLearnersFarBehindIt() {
+    Replica replica = learner();
+    ReadTurns turns = new ReadTurns(env, 1, 8 << 20, () -> 0);
+    List<Integer> served = new ArrayList<>();
+    for (int number = 0; number < ReadTurns.CROWD; number++) {
+      turns.join(new NotingReader(replica, number, served::add), 0);
+    }
+    turns.join(new NotingReader(replica, NotingReader.MEMBER, served::add), 1 << 30);
+
+    world.runFor(ofSeconds(1));
+    assertEquals(List.of(NotingReader.MEMBER), served);
+    world.runFor(ofSeconds(2));
+    assertEquals(1 + ReadTurns.CROWD, served.size());
+  }
+
   /** In each round trip the log grows by 6 MB, as a busy node's does in a tenth of a second. */
   @ParameterizedTest
   @CsvSource({"15, 225", "2, 32", "1, 16"})
@@ -267,6 +283,13 @@ class ReplicaTest {
 
   private record NotingReader(Replica replica, int number, Consumer<Integer> onTurn)
       implements LogReader {
+    static final int MEMBER = -1;
+
+    @Override
+    public boolean isCountedOn() {
+      return number == MEMBER;
+    }
+
     @Override
     public void readBatch(int maxBytes, @Nullable SharedLogRange sharedLogRange) {
       onTurn.accept(number);
