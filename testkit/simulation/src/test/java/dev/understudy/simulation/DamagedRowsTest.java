@@ -26,6 +26,8 @@ import dev.understudy.simulation.audit.StateReader;
 import dev.understudy.state.copy.Copies;
 import dev.understudy.state.copy.CopySettings;
 import dev.understudy.state.runs.StoreFiles;
+import dev.understudy.state.runs.file.RunFile;
+import dev.understudy.state.runs.shipping.FileImport;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -397,6 +399,34 @@ class DamagedRowsTest {
     }
   }
 
+  /** The former is too old to give the rows, but the log that is kept for it has them. */
+  @Test
+  void suchACopyDoesNotCountWhileAFormerMayStillCatchUp() {
+    try (Story story = storyWithColdRows()) {
+      int last = story.primary();
+      int former = story.backups().get(0);
+      int emptied = story.backups().get(1);
+      story.stop(former, Machine::kill);
+      story.wipe(emptied);
+      story.client.send("append", "late", bodyOf("late")).result();
+      appendMany(story, 100);
+      story.run(ofSeconds(70));
+      spoil(story, last, "late", false);
+      story.start(emptied);
+      story.run(ofSeconds(60));
+      assertEquals(1, story.count(logged(Level.ALARM, FileImport.BAD_PLACES_ALARM)));
+
+      Runnable mend = story.world.cut(List.of(story.node(former)), List.of(story.node(last)));
+      story.start(former);
+      story.run(ofSeconds(5));
+      assertFalse(story.config().isComplete(emptied), story.config()::toString);
+      mend.run();
+      story.run(ofSeconds(90));
+
+      assertServed(story, "late");
+    }
+  }
+
   @Test
   void aStateThatIsTooOldToMendTakesSuchACopyAndKeepsItsOwnFiles() {
     try (Story story = storyWithColdRows()) {
@@ -423,19 +453,22 @@ class DamagedRowsTest {
   void requestIdsThatANewerRunHasReplacedBarNoCopy() {
     try (Story story = Story.withSmallLog(1, "disk", "2KB", "settings.log_bytes", "64KB")) {
       IntStream.range(0, 30)
-          .forEach(number -> story.client.send("append", "big", "b".repeat(60_000)).result());
+          .forEach(
+              number -> story.client.send("append", "big" + number, "b".repeat(60_000)).result());
       story.run(ofSeconds(70));
       story.client.append("later");
       story.run(ofSeconds(70));
       int last = story.primary();
       List<Integer> others = story.backups();
       Drive drive = harmed(story, last);
-      String oldest =
-          runsOn(drive).stream().max(Comparator.comparing(drive.list()::get)).orElseThrow();
-      drive.flipBit(oldest, drive.read(oldest).length - 1);
+      runsOn(drive).stream()
+          .sorted(Comparator.comparingLong(RunFile::numberOf).reversed())
+          .skip(1)
+          .forEach(older -> drive.flipBit(older, drive.read(older).length - 1));
 
       others.forEach(story::wipe);
       others.forEach(story::start);
+      story.run(ofSeconds(10));
 
       story.awaitWhole(3);
       assertEquals(0, story.count(ALARM));

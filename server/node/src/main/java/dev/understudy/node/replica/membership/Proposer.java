@@ -302,20 +302,27 @@ public final class Proposer {
   }
 
   /**
-   * Beside a damaged primary no replica can become whole, so one that is damaged too must do. But
-   * an absent former may be sound, and it and the log that it needs are kept only while members are
-   * missing.
+   * Beside a damaged primary no replica can become whole, so one that is damaged too must do. But a
+   * former may be sound, and it and the log that it needs are kept only while members are missing.
    */
   private boolean hasTheState(Follower follower) {
     if (follower.fitness() != Fitness.PARTLY_WHOLE) {
       return follower.fitness() == Fitness.WHOLE || follower.fitness() == Fitness.UNAPPLIED;
     }
-    Config config = replica.config();
     Stop own = StoppedReplicas.of(replica);
     return own != null
         && own.lasts()
-        && config.formers().stream()
-            .allMatch(each -> each.isLost() || config.isHolder(each.node()));
+        && replica.config().formers().stream().noneMatch(this::mayHaveTheLostRows);
+  }
+
+  /** A shelved state gives way to a copy only once it has been asked for them. */
+  private boolean mayHaveTheLostRows(Member former) {
+    for (Follower follower : primary.followers) {
+      if (follower.member.node() == former.node() && follower.fitness() == Fitness.PARTLY_WHOLE) {
+        return false;
+      }
+    }
+    return !former.isLost() && !former.isLogKeeper() && former.node() != self.node();
   }
 
   /**
