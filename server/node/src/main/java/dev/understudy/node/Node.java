@@ -436,7 +436,7 @@ public final class Node {
                   : parts.clock().undisputedMillis(millis));
       parts.clock().onTick(options.timing().tickNanos());
       replicas = new Replicas(parts, budget, bootNanos, version, provenBoots, this::onRouteChanged);
-      balancer = new PrimaryBalancer(replicas.host, replicas.dueTurns);
+      balancer = new PrimaryBalancer(replicas.host);
       Schema own = service.description();
       startWorkFor(own);
       startWorkFor(Schema.decode(schema));

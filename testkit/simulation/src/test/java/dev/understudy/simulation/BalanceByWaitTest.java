@@ -236,6 +236,88 @@ class BalanceByWaitTest {
     assertEquals(0, report.number("reconfigurations"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"rate = 2500", "in_flight = 1000"})
+  void norIfAllAreHeldUpAlike(String load) {
+    Report report =
+        run(
+            Scenario.parse(
+                """
+                fleet = { nodes = 6, racks = 6, partitions = 180 }
+                [workload]
+                users = 20_000
+                zipf = 0
+                %s
+                mix = { append = 75, unread = 25 }
+                duration = "15s"
+                [settings]
+                store = "memory"
+                cpu_call = "1ms"
+                cpu_write = "600us"
+                cpu_message = "30us"
+                [[fault]]
+                do = "repeated_pauses"
+                target = "nodes"
+                gap = "400ms"
+                longest = "120ms"
+                """
+                    .formatted(load)));
+    assertEquals(0, report.number("reconfigurations"));
+  }
+
+  @Test
+  void aNodeThatKeepsLosingTimeShedsBeforeItHasAQueue() {
+    try (BusyFleet fleet = new BusyFleet(1, 6)) {
+      fleet.story.nodes().forEach(each -> each.scaleProcessorTime(20));
+      for (int stop = 0; stop < 60; stop++) {
+        fleet.story.node(0).pause();
+        fleet.story.run(ofMillis(50));
+        fleet.story.node(0).resume();
+        fleet.story.run(ofMillis(30));
+      }
+      assertTrue(fleet.led(0) <= BusyFleet.EVEN_SHARE / 4, fleet.led(0) + " are left");
+      assertEquals(0, fleet.shortOfAMember());
+    }
+  }
+
+  @Test
+  void aNodeThatReturnsGetsItsShareThoughAllLoseTime() {
+    try (BusyFleet fleet = new BusyFleet(1, 6)) {
+      fleet.story.stop(0, Machine::kill);
+      fleet.story.run(ofSeconds(1));
+      fleet.story.start(0);
+      fleet.story.nodes().forEach(each -> each.scaleProcessorTime(20));
+      for (int stop = 0; stop < 200; stop++) {
+        fleet.story.nodes().forEach(Machine::pause);
+        fleet.story.run(ofMillis(35));
+        fleet.story.nodes().forEach(Machine::resume);
+        fleet.story.run(ofMillis(60));
+      }
+      assertTrue(fleet.led(0) >= BusyFleet.EVEN_SHARE - 4, fleet.led(0) + " came back");
+    }
+  }
+
+  @Test
+  void readsThatWaitForASlowBackupAreNoQueueAtTheirPrimary() {
+    try (Story story = new Story(1, "fleet.nodes", 6, "fleet.racks", 6, "fleet.partitions", 60)) {
+      int primary = story.config("u0").primary().node();
+      List<String> users =
+          IntStream.range(0, 200)
+              .mapToObj(user -> "u" + user)
+              .filter(user -> story.config(user).primary().node() == primary)
+              .toList();
+      story.nodes().forEach(node -> node.drive().slow(ofMillis(80)));
+      story.run(ofSeconds(3));
+      List<Config> before = story.configs().toList();
+      for (int call = 0; call < 1000; call++) {
+        story.client.send("append", users.get(call % users.size()), "hello");
+        story.client.send("unread", users.get(call % users.size()));
+        story.run(ofMillis(5));
+      }
+      assertEquals(before, story.configs().toList());
+    }
+  }
+
   @Test
   void aNodeThatKeepsLosingTimeGetsNothingBackUntilThatEnds() {
     try (BusyFleet fleet = new BusyFleet(1, 6)) {

@@ -111,18 +111,16 @@ class SaturationTest {
   /** As a healthy node is while its code is being compiled. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
-  void aMachineThatIsFlatOutForAWhileStaysAMemberAndGetsItsPrimariesBack(long seed) {
+  void aMachineThatIsFlatOutForAWhileKeepsItsRoles(long seed) {
     start(seed);
     List<Config> before = configs();
     story.node(0).scaleProcessorTime(235);
-    long waited = longestWaitMillis(6000);
+    long waited = longestWaitMillis(16_000);
     assertTrue(waited > 50, "the node was meant to fall behind");
-    assertAtMost(600, waited);
-    assertAtMost(100, longestWaitMillis(10_000));
-    assertItHasOnlyShedSince(before);
+    assertAtMost(250, waited);
     story.node(0).scaleProcessorTime(100);
-    story.await(() -> led(0) >= EVEN_SHARE * 6 / 7);
-    assertEquals(0, story.count(Seen.decided(Event.Kind.NODE_SATURATED, Event.Kind.DISK_SLOW)));
+    story.run(Duration.ofSeconds(3));
+    assertEquals(before, configs());
   }
 
   @Test

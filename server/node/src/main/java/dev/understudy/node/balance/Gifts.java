@@ -48,7 +48,8 @@ final class Gifts {
   private final ReplicaHost host;
   private final Map<Integer, Receiver> peers;
   private final Map<Integer, Long> askedNanos = new HashMap<>();
-  private MoveRule.Giver giver = new MoveRule.Giver(new Load(0, 0, 0, 0, 0), 0, 0, 0, false, false);
+  private MoveRule.Giver giver =
+      new MoveRule.Giver(new Load(0, 0, 0, 0, 0), 0, 0, 0, false, false, false);
   private long longSinceNanos;
   private long givenUntilNanos;
 
@@ -58,7 +59,13 @@ final class Gifts {
     longSinceNanos = host.parts.env().nanos();
   }
 
-  void onTick(Load own, long standingMicros, long heldMicros, boolean isShedding, long now) {
+  void onTick(
+      Load own,
+      long standingMicros,
+      long heldMicros,
+      boolean isShedding,
+      boolean isStarved,
+      long now) {
     long sum = 0;
     for (Receiver peer : peers.values()) {
       sum += peer.told().workMicros();
@@ -67,7 +74,13 @@ final class Gifts {
     boolean isStuck = now - longSinceNanos >= STUCK_NANOS || heldMicros >= STUCK_HELD_MICROS;
     giver =
         new MoveRule.Giver(
-            own, standingMicros, heldMicros, sum / Math.max(1, peers.size()), isStuck, isShedding);
+            own,
+            standingMicros,
+            heldMicros,
+            sum / Math.max(1, peers.size()),
+            isStuck,
+            isShedding,
+            isStarved);
   }
 
   boolean hasLatelyGiven(long now) {
@@ -126,6 +139,7 @@ final class Gifts {
     for (Follower follower : primary.followers) {
       Receiver peer = peers.get(follower.link.peer());
       if (peer != null
+          && !peer.isStarved()
           && peer.link.answeredSince(troubledNanos)
           && couldLead(peer, primary)
           && peer.givenPrimaries()

@@ -26,7 +26,7 @@ record MoveRule(Giver giver, Load to, double recentLoad, long givenMicros) {
 
   private static final long MOST_HELD_BY_CHANCE_MICROS = 50_000;
 
-  /** Enough for a node that has not been idle for seconds to shed, slowly, until it has room. */
+  /** Enough for a starved node to shed, and for one that has begun to go on until it has room. */
   private static final double FEARED_MILLIS = 35;
 
   /** Chance leaves a node no less of an equal one's work than this. */
@@ -62,8 +62,9 @@ record MoveRule(Giver giver, Load to, double recentLoad, long givenMicros) {
    * @param heldMicros the least that its clients have lately held writes back
    * @param usualWorkMicros what its peers lead, on average
    * @param isStuck whether its queue has stayed very long
-   * @param isShedding whether it has begun, or is never idle. It goes on until it has room for a
-   *     burst.
+   * @param isShedding whether it has begun. It goes on until it has room for a burst.
+   * @param isStarved whether it keeps losing far more time than its peers. Its queue then empties
+   *     between the stops, and each pass of a call may meet one.
    */
   record Giver(
       Load load,
@@ -71,7 +72,8 @@ record MoveRule(Giver giver, Load to, double recentLoad, long givenMicros) {
       long heldMicros,
       long usualWorkMicros,
       boolean isStuck,
-      boolean isShedding) {
+      boolean isShedding,
+      boolean isStarved) {
     long waitMicros() {
       return standingMicros + heldMicros;
     }
@@ -92,7 +94,7 @@ record MoveRule(Giver giver, Load to, double recentLoad, long givenMicros) {
   /** What each call of that work gains. It is negative for a move that is not worth its pause. */
   double gainMillis(long workMicros) {
     double here = millis(giver.waitMicros());
-    if (giver.isShedding && load(giver.load) > MOST_TRUSTED_LOAD) {
+    if (giver.isStarved || (giver.isShedding && load(giver.load) > MOST_TRUSTED_LOAD)) {
       here += FEARED_MILLIS;
     }
     // A hot partition takes its queue along, so it moves only away from other work.
@@ -111,13 +113,13 @@ record MoveRule(Giver giver, Load to, double recentLoad, long givenMicros) {
   boolean mayEven(long workMicros) {
     double after = load(to) + cost(workMicros);
     return new MoveRule(
-                    new Giver(to, to.queueMicros(), 0, giver.usualWorkMicros, false, false),
+                    new Giver(to, to.queueMicros(), 0, giver.usualWorkMicros, false, false, false),
                     giver.load,
                     load(giver.load),
                     0)
                 .gainMillis(0)
             < 0
-        && to.queueMicros() < SHORT_QUEUE_MICROS
+        && to.queueMicros() < Math.max(SHORT_QUEUE_MICROS, giver.load.queueMicros())
         && (after <= EASY_LOAD
             || (workAfter(workMicros) <= 1
                 && after <= load(giver.load) + SMALL_COST
@@ -160,7 +162,7 @@ record MoveRule(Giver giver, Load to, double recentLoad, long givenMicros) {
    * or has far less to do, and has not just come out of the same overload.
    */
   private boolean isWorthATry(long workMicros) {
-    return giver.isStuck
+    return (giver.isStuck || giver.isStarved)
         && to.queueMicros()
             < Math.min(LONG_QUEUE_MICROS, giver.load.queueMicros() / SHORTER_DIVISOR)
         && (getsMoreDone()
@@ -171,7 +173,8 @@ record MoveRule(Giver giver, Load to, double recentLoad, long givenMicros) {
 
   /** A thread that works in batches is never idle, long before it is full. Its queue shows that. */
   private boolean keepsUpWhileGiverFallsBehind() {
-    return giver.heldMicros >= LONG_QUEUE_MICROS && to.queueMicros() < SHORT_QUEUE_MICROS;
+    return (giver.heldMicros >= LONG_QUEUE_MICROS || giver.isStarved)
+        && to.queueMicros() < SHORT_QUEUE_MICROS;
   }
 
   /** What the receiver would lead, as a share of what the giver leads now. */

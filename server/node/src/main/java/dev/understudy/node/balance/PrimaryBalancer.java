@@ -1,10 +1,8 @@
 package dev.understudy.node.balance;
 
-import dev.understudy.env.Nanos;
 import dev.understudy.node.link.Link;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.link.PeerMessage.Load;
-import dev.understudy.node.replica.due.DueTurns;
 import dev.understudy.node.replica.protocol.ReplicaHost;
 import dev.understudy.protocol.wire.Levels;
 import java.util.LinkedHashMap;
@@ -22,6 +20,9 @@ public final class PrimaryBalancer {
 
   /** The backlog that one pause leaves must not reach the price at once. */
   private static final double MOST_COUNTED_GAIN_MILLIS = 40;
+
+  /** A gain that chance could have made reaches the price once it has lasted for 20 s. */
+  private static final double LEAST_COUNTED_GAIN_MILLIS = 0.2;
 
   /** While no writes come there is no hurry, and a scan of all keys may soon be over. */
   private static final double MOST_FOR_READS_MILLIS = 1;
@@ -45,6 +46,8 @@ public final class PrimaryBalancer {
   /** Handovers are cheapest while the queue is short. */
   private static final double LEAST_PACE = 0.2;
 
+  private static final double LEAST_STARVED_PACE = 0.5;
+
   /** The time over which the gain has grown counts within these bounds. */
   private static final double LEAST_GROWTH_MILLIS = 75;
 
@@ -54,12 +57,6 @@ public final class PrimaryBalancer {
 
   /** A pause that is over is no queue, so a longer wait counts only if it goes on. */
   private static final long MOST_SUDDEN_NANOS = 100_000_000L;
-
-  /** A node whose loop stands still for more of its time would be as slow as before. */
-  private static final double MOST_LOST_SHARE = 0.1;
-
-  private static final long USUAL_TURN_NANOS = 4_000_000;
-  private static final double LOST_SPAN_NANOS = 1e9;
 
   /** Each step looks at all that the node leads. */
   private static final long STEP_NANOS = 50_000_000L;
@@ -74,28 +71,27 @@ public final class PrimaryBalancer {
 
   private final NodeParts parts;
   private final ReplicaHost host;
-  private final DueTurns dueTurns;
   private final Map<Integer, Receiver> peers = new LinkedHashMap<>();
   private final Gifts gifts;
   private final Invitations invitations;
   private final StandingQueue standing = new StandingQueue(STANDING_NANOS);
   private final ClientQueue held = new ClientQueue();
+  private final LostShare lost = new LostShare();
   private Load announced = new Load(0, 0, 0, -1, 0);
   private long tickedNanos;
   private long steppedNanos;
   private long troubledNanos;
   private long gainSinceNanos = NEVER;
   private double queueNanos;
-  private double lostShare;
+  private int passes = 1;
   private double arrears;
   private boolean isShedding;
 
   /** The share of its work that is due to go. It is negative after a step that gave more. */
   private double dueShare;
 
-  public PrimaryBalancer(ReplicaHost host, DueTurns dueTurns) {
+  public PrimaryBalancer(ReplicaHost host) {
     this.host = host;
-    this.dueTurns = dueTurns;
     parts = host.parts;
     gifts = new Gifts(host, peers);
     invitations = new Invitations(peers.values(), parts.log());
@@ -117,15 +113,13 @@ public final class PrimaryBalancer {
       announced = own;
       host.links.announce(own);
     }
+    if (parts.switchboard().level() >= Levels.FOURTH) {
+      host.links.announceLost(lost.toldPercent());
+    }
     followPeers(elapsedNanos, now);
     isShedding &= arrears > 0;
-    // Timers and messages take all the time that callers leave, and hold none of them up.
-    boolean isFlatOut =
-        own.busyPercent() == 100
-            && !host.work.isDominated()
-            && !dueTurns.hasGivenOneSince(now - Nanos.SECOND);
     long heldNanos = held.growth() > 0 ? held.nanos() : 0;
-    gifts.onTick(own, standing.nanos() / 1000, heldNanos / 1000, isShedding || isFlatOut, now);
+    gifts.onTick(own, standing.nanos() / 1000, heldNanos / 1000, isShedding, lost.isStarved(), now);
     double gainMillis = gifts.bestGainMillis();
     gainSinceNanos = gainMillis <= 0 ? NEVER : Math.min(gainSinceNanos, now);
     count(
@@ -134,7 +128,7 @@ public final class PrimaryBalancer {
         host.work.waits.hasAWriteComeSince(now - elapsedNanos - WRITES_NANOS));
     if (dueShare > 0 && now - steppedNanos >= STEP_NANOS) {
       shed(now);
-    } else if (arrears == 0 && lostShare < MOST_LOST_SHARE) {
+    } else if (arrears == 0 && lost.isUsual()) {
       invitations.onCalm(own.primaries(), gifts.usualWorkMicros(), now);
     }
     for (Receiver peer : peers.values()) {
@@ -149,14 +143,16 @@ public final class PrimaryBalancer {
   private Load measure(long elapsedNanos, long now) {
     long tickNanos = parts.timing().tickNanos();
     long lateNanos = Math.max(0, elapsedNanos - tickNanos);
-    double lost =
-        (double) Math.max(0, lateNanos - USUAL_TURN_NANOS) / (double) Math.max(1, elapsedNanos);
-    lostShare += (1 - Math.exp(-(double) elapsedNanos / LOST_SPAN_NANOS)) * (lost - lostShare);
+    lost.onTick(
+        lateNanos,
+        elapsedNanos,
+        queueNanos / 1000 >= MoveRule.SHORT_QUEUE_MICROS,
+        host.links.all());
     long waitNanos =
         Math.max(
             lateNanos + host.work.waits.takeMeanNanos(host.primaries() > 0, now),
             host.links.gauge.backlogNanos());
-    int passes = host.links.gauge.isLoopRestless() ? PASSES : 1;
+    passes = host.links.gauge.isLoopRestless() ? PASSES : 1;
     standing.add(passes * (host.work.isDominated() ? lateNanos : waitNanos), now);
     long latestNanos = Math.min(waitNanos, (long) (2 * queueNanos) + MOST_SUDDEN_NANOS);
     double weight = (double) Math.min(elapsedNanos, 2 * tickNanos) / SMOOTHING_NANOS;
@@ -200,7 +196,12 @@ public final class PrimaryBalancer {
         long overdueNanos = link.lagNanos() - leastLagNanos - 2 * parts.timing().heartbeatNanos();
         peers
             .computeIfAbsent(link.peer(), unused -> new Receiver(link, told))
-            .onTick(told, Math.max(0, overdueNanos), elapsedNanos, now);
+            .onTick(
+                told,
+                Math.max(0, overdueNanos),
+                lost.standsOut(link.lostPercent()),
+                elapsedNanos,
+                now);
       }
     }
   }
@@ -220,14 +221,20 @@ public final class PrimaryBalancer {
       dueShare = arrears == 0 ? 0 : Math.min(0, dueShare);
       return;
     }
+    // The passes make a handover as much dearer as they make it worth.
+    double passesMillis =
+        lost.isStarved() ? 0 : (double) standing.nanos() / 1e6 * (passes - 1) / passes;
+    double netMillis = gainMillis - passesMillis;
+    double countedMillis = Math.max(LEAST_COUNTED_GAIN_MILLIS, netMillis - lost.passingMillis());
     double mostMillis = writesCome ? MOST_COUNTED_GAIN_MILLIS : MOST_FOR_READS_MILLIS;
-    arrears = Math.min(PRICE, arrears + Math.min(gainMillis, mostMillis) * millis);
+    arrears = Math.min(PRICE, arrears + Math.min(countedMillis, mostMillis) * millis);
     if (arrears == PRICE) {
       double grownMillis =
           Math.min(MOST_GROWTH_MILLIS, (double) (tickedNanos - troubledNanos) / 1e6);
-      double growth = gainMillis / Math.max(LEAST_GROWTH_MILLIS, grownMillis);
+      double growth = netMillis / Math.max(LEAST_GROWTH_MILLIS, grownMillis);
       double pace = held.nanos() > standing.nanos() / 2 ? HELD_PACE * held.growth() : PACE * growth;
-      dueShare = Math.min(1, dueShare + Math.max(LEAST_PACE, pace) * millis / 1000);
+      double leastPace = lost.isStarved() ? LEAST_STARVED_PACE : LEAST_PACE;
+      dueShare = Math.min(1, dueShare + Math.max(leastPace, pace) * millis / 1000);
     }
   }
 

@@ -21,6 +21,7 @@ final class Receiver {
   private double queueMicros;
   private double lateMicros;
   private double recentLoad;
+  private boolean isStarved;
   private long givenNanos;
   private long givenWorkMicros;
   private int givenPrimaries;
@@ -31,7 +32,8 @@ final class Receiver {
   }
 
   /** A heartbeat that is overdue counts as a wait. */
-  void onTick(Load latest, long overdueNanos, long elapsedNanos, long now) {
+  void onTick(Load latest, long overdueNanos, boolean isStarved, long elapsedNanos, long now) {
+    this.isStarved = isStarved;
     told = latest;
     double kept = Math.exp(-(double) elapsedNanos / FADE_NANOS);
     lateMicros = Math.max(kept * lateMicros, (double) overdueNanos / 1000);
@@ -46,6 +48,11 @@ final class Receiver {
 
   Load told() {
     return told;
+  }
+
+  /** Such a peer looks well only for as long as it leads little. */
+  boolean isStarved() {
+    return isStarved;
   }
 
   long lateMicros() {

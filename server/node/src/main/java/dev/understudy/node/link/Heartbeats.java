@@ -20,6 +20,7 @@ final class Heartbeats {
   private boolean mayRide;
   private boolean roundDue;
   private PeerMessage.@Nullable Load toldLoad;
+  private int toldLostPercent;
   private long sentNanos;
   private long receivedNanos;
 
@@ -98,6 +99,7 @@ final class Heartbeats {
 
   void onDown() {
     toldLoad = null;
+    toldLostPercent = 0;
     riders.clear();
     wakeWaiters();
   }
@@ -111,6 +113,10 @@ final class Heartbeats {
       if (links.load != null && !links.load.equals(toldLoad)) {
         toldLoad = links.load;
         link.send(toldLoad);
+      }
+      if (links.lostPercent != toldLostPercent) {
+        toldLostPercent = links.lostPercent;
+        link.send(new PeerMessage.LostTime(toldLostPercent));
       }
     }
   }

@@ -111,6 +111,11 @@ public final class Link implements Channel.Handler<PeerMessage> {
     return news.load;
   }
 
+  /** See {@link PeerMessage.LostTime}. */
+  public int lostPercent() {
+    return news.lostPercent;
+  }
+
   /** How many primaries the peer has asked for since the last call. */
   public int takeInvitation() {
     int wanted = news.wantedPrimaries;
@@ -289,6 +294,8 @@ public final class Link implements Channel.Handler<PeerMessage> {
       onHeartbeat(beat);
     } else if (message instanceof PeerMessage.Load load) {
       news.load = load;
+    } else if (message instanceof PeerMessage.LostTime lost) {
+      news.lostPercent = lost.percent();
     } else if (message instanceof PeerMessage.Invitation invitation) {
       news.wantedPrimaries = invitation.primaries();
     } else if (message instanceof PeerMessage.Late word) {

@@ -37,6 +37,7 @@ public final class Links {
   final ClockWatch clocks = new ClockWatch(this);
   PeerMessage.Health health = PeerMessage.Health.WELL;
   PeerMessage.@Nullable Load load;
+  int lostPercent;
 
   /** When this node's own link last looked full, on the awake clock. */
   long mostCongestedAt;
@@ -176,6 +177,11 @@ public final class Links {
   /** Has the heartbeats bring that from now on. */
   public void announce(PeerMessage.Load own) {
     load = own;
+  }
+
+  /** Likewise. */
+  public void announceLost(int percent) {
+    lostPercent = percent;
   }
 
   public PeerMessage.@Nullable Load announced() {

@@ -114,6 +114,12 @@ public sealed interface PeerMessage {
       long queueMicros, int busyPercent, int latestBusyPercent, int primaries, long workMicros)
       implements PeerMessage {}
 
+  /**
+   * The share of its time for which the sender's loop has lately stood still. It goes with a
+   * heartbeat, if it has changed, and needs the fourth feature level.
+   */
+  record LostTime(int percent) implements PeerMessage {}
+
   /** Asks once for up to so many of the receiver's primaries. It needs the third feature level. */
   record Invitation(int primaries) implements PeerMessage {}
 
@@ -302,6 +308,7 @@ public sealed interface PeerMessage {
           .with(86, Load.class)
           .with(87, Invitation.class)
           .with(94, Late.class)
+          .with(95, LostTime.class)
           .with(92, KeepAfter.class)
           .with(90, Lacks.class, RoleCodecs::encodeLacks, RoleCodecs::decodeLacks)
           .with(91, Missed.class, EntryCodecs::encodeMissed, EntryCodecs::decodeMissed);

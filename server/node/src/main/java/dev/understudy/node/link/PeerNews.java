@@ -12,6 +12,7 @@ final class PeerNews {
   private @Nullable ClockReading clock;
 
   PeerMessage.@Nullable Load load;
+  int lostPercent;
   int wantedPrimaries;
 
   /** On the awake clock. */
@@ -20,6 +21,7 @@ final class PeerNews {
   void onOpen() {
     clock = null;
     load = null;
+    lostPercent = 0;
     health = Health.WELL;
     disk = DiskNews.NONE;
   }

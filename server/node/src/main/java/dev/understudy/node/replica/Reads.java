@@ -111,6 +111,7 @@ final class Reads {
     led.node.parts.observer().onRead(led.number, primary.term, led.state.appliedIndex(), leased);
     running.add(read);
     read.servedNanos = nowNanos;
+    read.showsTheQueue = led.writes.isEmpty();
     led.writes.onRead();
     led.state.read(read.request.command(), read);
     return true;
@@ -149,6 +150,9 @@ final class Reads {
 
     private long servedNanos;
 
+    /** One that follows a write waits for its commit, which takes as long whoever leads. */
+    private boolean showsTheQueue;
+
     Taken(Caller caller, ReadRequest request, int weight, long takenNanos, long point) {
       this.caller = caller;
       this.request = request;
@@ -182,7 +186,9 @@ final class Reads {
     @Override
     public void accept(Status status, byte[] result) {
       leaveRunning();
-      led.node.host.work.waits.add(led.node.parts.clock().turnNanos() - servedNanos);
+      if (showsTheQueue) {
+        led.node.host.work.waits.add(led.node.parts.clock().turnNanos() - servedNanos);
+      }
       answer(status, result);
       boolean dropped = nextTwin != null && status == Status.OK && DroppedResults.is(result);
       for (Taken twin = nextTwin, next; twin != null; twin = next) {

@@ -32,7 +32,6 @@ public final class DueTurns {
   /** When a turn is due however long the queue is. */
   private long owedFromNanos;
 
-  private long lastTurnNanos = Long.MIN_VALUE;
   private boolean isLookDue;
 
   private record Turn(PrimaryTerm lead, Runnable work) {}
@@ -40,10 +39,6 @@ public final class DueTurns {
   public DueTurns(Environment env) {
     this.env = env;
     owedFromNanos = env.nanos();
-  }
-
-  public boolean hasGivenOneSince(long nanos) {
-    return lastTurnNanos >= nanos;
   }
 
   void add(PrimaryTerm primaryTerm, Runnable work) {
@@ -67,7 +62,6 @@ public final class DueTurns {
     long now = env.nanos();
     while (!waiting.isEmpty() && (waiting.element().lead.hasRoom() || now >= owedFromNanos)) {
       Turn turn = waiting.remove();
-      lastTurnNanos = now;
       long restNanos = Math.min(LONGEST_REST_NANOS, SHARE * turn.lead.nanosOf(turn.work));
       owedFromNanos = Math.min(now, Math.max(owedFromNanos, now - CREDIT_NANOS)) + restNanos;
     }
