@@ -21,7 +21,7 @@ A partition with such rows gave no copy, so it stayed on the disks that it had, 
 
 - The pause between a damaged backup's tries at a repair grows to a minute. That did no harm while such a backup was no copy. Now a test killed both healed members within it. So a primary that becomes whole opens its damaged followers anew, which ends their pause.
 - A row of its own, beside the request ids, was to say how far a shared run goes. It would share their block, so a merge would open lost ids that `resume` has replaced. And an earlier release would carry it past newer rows. It is now part of the ids' row.
-- At first it was enough that each former was back as a learner. In that moment the waiting copy counted as whole, so the log was no longer kept from which the former could have caught up.
+- At first it was enough that each former was back as a learner. By reading, the waiting copy could then count as whole, and the log go from which the former would have caught up. No story showed that race, so the stricter rule has no test of its own.
 
 ## What is left
 
