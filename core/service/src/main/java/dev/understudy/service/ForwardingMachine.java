@@ -21,6 +21,11 @@ public abstract class ForwardingMachine implements StateMachine {
   }
 
   @Override
+  public boolean remembersCalls() {
+    return machine.remembersCalls();
+  }
+
+  @Override
   public byte[] saveState() {
     return machine.saveState();
   }

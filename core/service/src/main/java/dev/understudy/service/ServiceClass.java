@@ -164,12 +164,13 @@ final class ServiceClass {
     private final @Nullable WriteContext context;
     private final RowGuard guard = new RowGuard();
     private final Store store;
-    private final Supplier<Object> instances;
+    private final Supplier<ServiceFactory.Made> instances;
     private Object instance;
     private ServiceFactory.Rules rules = ServiceFactory.Rules.PRESENT;
     private int loadedBytes;
     private boolean isLoadedInPart;
     private boolean hasErased;
+    private boolean remembersCalls;
 
     Machine(Store store, Runnable onContextUsed) {
       this.store = store;
@@ -181,7 +182,7 @@ final class ServiceClass {
             hasErased = true;
           };
       instances = () -> factory.create(around, store, eraser, offered, guard, () -> rules);
-      instance = instances.get();
+      instance = newInstance();
       context = factory.usesContext() ? offered : null;
     }
 
@@ -195,7 +196,7 @@ final class ServiceClass {
       if (factory.usesStore() && guard.hasReadInPart()) {
         // Its fields are only a cache. The write must read such a row itself, so that it is seen.
         guard.onNewInstance();
-        instance = instances.get();
+        instance = newInstance();
       }
       if (context != null) {
         context.begin(wallMillis, seed);
@@ -210,9 +211,22 @@ final class ServiceClass {
       }
       if (hasErased) {
         hasErased = false;
-        instance = instances.get();
+        instance = newInstance();
       }
       return result;
+    }
+
+    /** A constructor may not use the store, so no final field shows a write. */
+    private Object newInstance() {
+      ServiceFactory.Made made = instances.get();
+      remembersCalls =
+          !factory.usesStore() || !FixedFields.areAllOf(made.instance(), made.offered());
+      return made.instance();
+    }
+
+    @Override
+    public boolean remembersCalls() {
+      return remembersCalls;
     }
 
     @Override

@@ -33,6 +33,7 @@ import java.time.Clock;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,7 @@ final class ServiceFactory {
   private final Class<?> type;
   private final Invoker constructor;
   private final List<Function<Offers, @Nullable Object>> sources = new ArrayList<>();
+  private final BitSet areSettings = new BitSet();
   private final Map<String, Schema.Choice> choices = new TreeMap<>();
   private final List<StoredType> codecs = new ArrayList<>();
   private boolean usesStore;
@@ -90,6 +92,7 @@ final class ServiceFactory {
     this.type = type;
     Constructor<?> chosen = constructorOf(type);
     for (Parameter parameter : chosen.getParameters()) {
+      areSettings.set(sources.size(), parameter.isAnnotationPresent(Setting.class));
       sources.add(sourceOf(parameter, settings));
     }
     for (String name : new TreeSet<>(settings.keySet())) {
@@ -258,7 +261,10 @@ final class ServiceFactory {
     return codecs.stream().distinct().toList();
   }
 
-  Object create(
+  /** An instance, with what its constructor was given besides its settings. */
+  record Made(Object instance, List<Object> offered) {}
+
+  Made create(
       Surroundings around,
       Store store,
       Eraser eraser,
@@ -267,8 +273,15 @@ final class ServiceFactory {
       Supplier<Rules> rules) {
     Offers offers = new Offers(around, store, eraser, context, guard, rules);
     Object[] arguments = sources.stream().map(source -> source.apply(offers)).toArray();
+    List<Object> offered = new ArrayList<>(arguments.length);
+    for (int i = 0; i < arguments.length; i++) {
+      if (!areSettings.get(i)) {
+        offered.add(arguments[i]);
+      }
+    }
     try (ContextLoader unused = new ContextLoader(type.getClassLoader())) {
-      return Objects.requireNonNull(constructor.invokeUnchecked(null, arguments));
+      return new Made(
+          Objects.requireNonNull(constructor.invokeUnchecked(null, arguments)), offered);
     }
   }
 }

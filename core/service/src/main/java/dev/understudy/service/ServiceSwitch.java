@@ -39,6 +39,16 @@ public final class ServiceSwitch implements StateMachine {
     return machineFor(new Decoder(command)).read(command);
   }
 
+  @Override
+  public boolean remembersCalls() {
+    for (StateMachine machine : byMethod) {
+      if (machine != null && machine.remembersCalls()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private StateMachine machineFor(Decoder command) {
     int position;
     try {

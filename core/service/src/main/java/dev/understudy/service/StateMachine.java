@@ -19,6 +19,11 @@ public interface StateMachine {
 
   byte[] read(byte[] command);
 
+  /** Whether a call may leave something in it, outside its store, that a later call can find. */
+  default boolean remembersCalls() {
+    return true;
+  }
+
   /** Adds the objects that every call reads, so that they can be fetched ahead. */
   default void listParts(List<Object> found) {
     found.add(this);

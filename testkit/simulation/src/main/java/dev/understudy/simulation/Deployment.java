@@ -57,6 +57,10 @@ public final class Deployment implements Reruns {
 
   private final boolean isUsersOwn;
   private final boolean misbehaves;
+
+  /** If not, each service passes for one with a cache in its fields. */
+  private final boolean readsEarly;
+
   private final CallWatch calls;
 
   /** For each loop of a node by name, the true time from which it starts with the new version. */
@@ -85,10 +89,12 @@ public final class Deployment implements Reruns {
       BoundService service,
       boolean isUsersOwn,
       boolean misbehaves,
+      boolean readsEarly,
       CallWatch calls,
       BiPredicate<Integer, EntryId> survives) {
     this.survives = survives;
     this.misbehaves = misbehaves;
+    this.readsEarly = readsEarly;
     this.calls = calls;
     versions.add(service);
     this.isUsersOwn = isUsersOwn;
@@ -137,7 +143,19 @@ public final class Deployment implements Reruns {
                 enabled -> takesNewMethods.put(machine, hasEveryMethod(enabled)));
     Service watched =
         records ? new WrappedService(code, store -> recorded(version, store, machine)) : code;
-    return misbehaves ? MisbehavingService.of(watched) : watched;
+    Service acting = misbehaves ? MisbehavingService.of(watched) : watched;
+    return readsEarly
+        ? acting
+        : new WrappedService(acting, store -> remembering(acting.open(store)));
+  }
+
+  private static StateMachine remembering(StateMachine machine) {
+    return new ForwardingMachine(machine) {
+      @Override
+      public boolean remembersCalls() {
+        return true;
+      }
+    };
   }
 
   private boolean hasEveryMethod(Schema enabled) {

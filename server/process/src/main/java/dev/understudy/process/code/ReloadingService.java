@@ -147,6 +147,11 @@ public final class ReloadingService implements Service {
     }
 
     @Override
+    public boolean remembersCalls() {
+      return machine.remembersCalls();
+    }
+
+    @Override
     public byte[] saveState() {
       try {
         return machine.saveState();

@@ -192,6 +192,7 @@ final class ScenarioKeys {
       Map.ofEntries(
           Map.entry("mixed_settings", FLAG),
           Map.entry("misbehaving", FLAG),
+          Map.entry("early_reads", FLAG),
           Map.entry("companions", FLAG),
           Map.entry("store_cache", size(1, 1L << 30)),
           Map.entry("set_aside_call", TIME),

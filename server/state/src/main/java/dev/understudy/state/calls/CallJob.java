@@ -57,6 +57,9 @@ abstract class CallJob extends StoreJob {
   /** Comes before the outcome of a call that has erased its key. */
   void onErased() {}
 
+  /** Comes after the outcome of a call that has run and not failed. */
+  void onSucceeded(RowCall ended) {}
+
   /** Whether it may wait for the disk among the {@link ParkedCalls}, and not on the worker. */
   boolean mayBeParked() {
     return true;
@@ -276,7 +279,9 @@ abstract class CallJob extends StoreJob {
         failure == null
             ? ended.effect()
             : by.drop(calls.backing.machine(), ended, request, failure));
-    if (failure != null && !Runner.isSentBack(failure)) {
+    if (failure == null) {
+      onSucceeded(ended);
+    } else if (!Runner.isSentBack(failure)) {
       warning = by.warningOf(request, failure);
     }
   }

@@ -47,6 +47,13 @@ final class CallToRead extends CallJob {
   }
 
   @Override
+  void onSucceeded(RowCall ended) {
+    if (request.handler() == null) {
+      sawIndex = ended.seenIndex();
+    }
+  }
+
+  @Override
   void deliver() {
     tellTimes(answer);
     if (foundMode != Mode.OPEN) {

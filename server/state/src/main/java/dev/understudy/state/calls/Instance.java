@@ -240,6 +240,11 @@ final class Instance {
     return shared.running.size();
   }
 
+  /** Whether a call can learn of earlier ones only from the rows that it reads. */
+  boolean hasOnlyRows() {
+    return machine != null && !machine.remembersCalls();
+  }
+
   HeapMachine heap() {
     return (HeapMachine) machine();
   }

@@ -45,6 +45,11 @@ abstract class RowCall extends Invocation implements CallScope.Call {
   private final @Nullable Changes changes;
   private final @Nullable AddedBytes growth;
   private long shortRangeBytes;
+
+  /** For a read: the last pending write that may have changed a group that it has read, or 0. */
+  private long seenIndex;
+
+  private long lastSeenBits;
   private @Nullable Object thread;
   private volatile boolean returned;
   private @Nullable List<Runnable> onSuccess;
@@ -255,9 +260,25 @@ abstract class RowCall extends Invocation implements CallScope.Call {
     return Objects.requireNonNull(changes);
   }
 
+  /**
+   * For a read that has returned: the last pending write that its result may depend on, or 0. See
+   * journal/early-reads.md.
+   */
+  long seenIndex() {
+    return instance.hasOnlyRows() ? seenIndex : runner.lastPendingIndex();
+  }
+
+  private void onSeen(long bits) {
+    if (changes == null && bits != lastSeenBits) {
+      lastSeenBits = bits;
+      seenIndex = Math.max(seenIndex, runner.lastPendingIndexIn(bits));
+    }
+  }
+
   byte @Nullable [] get(CallRows group, byte[] key) {
     try {
       enter();
+      onSeen(group.bits);
       byte[] value = group.latest(key);
       countRead(key.length + (value == null ? 0 : value.length));
       return value;
@@ -272,6 +293,7 @@ abstract class RowCall extends Invocation implements CallScope.Call {
   List<byte[]> groupNames(byte[] prefix, int limit) {
     try {
       enter();
+      seenIndex = runner.lastPendingIndex();
       return instance.rows.names(prefix, limit);
     } catch (Throwable thrown) {
       failure = failure == null && (inState || thrown instanceof Error) ? thrown : failure;
@@ -292,6 +314,7 @@ abstract class RowCall extends Invocation implements CallScope.Call {
         };
     try {
       enter();
+      onSeen(group.bits);
       if (descending) {
         group.latest().descend(from, to, outsideState);
       } else {

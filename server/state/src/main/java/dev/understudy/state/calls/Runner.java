@@ -37,6 +37,9 @@ final class Runner {
   /** The same for a timer that would send towards a partition that is down. */
   static final Effect HELD = new Effect(Effect.Kind.RAN, new byte[0]);
 
+  /** A read takes older writes for seen, or each would cost as much as a backlog is long. */
+  private static final int SEARCHED_WRITES = 1024;
+
   final CallHost shared;
   final int partition;
 
@@ -380,6 +383,13 @@ final class Runner {
   /** The index of the last write that a call could see and that is not yet applied, or 0. */
   long lastPendingIndex() {
     return pending.isEmpty() ? 0 : pending.index(pending.size() - 1);
+  }
+
+  /** The same among the writes that may have changed a group with those bits. */
+  long lastPendingIndexIn(long bits) {
+    int place =
+        pending.newestWith(bits, Math.max(0, pending.size() - SEARCHED_WRITES), pending.size());
+    return place < 0 ? 0 : pending.index(place);
   }
 
   /** An entry that was completed here has been applied. */

@@ -111,6 +111,7 @@ public final class ProcessObserver {
             service,
             recordsInputs,
             scenario.settings().flag("misbehaving", false),
+            scenario.settings().flag("early_reads", false),
             new CallWatch(service, Tuning.state(scenario.settings()).calls().timeNanos()),
             checkers::survives);
   }

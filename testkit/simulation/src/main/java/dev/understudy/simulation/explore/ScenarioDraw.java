@@ -107,6 +107,11 @@ final class ScenarioDraw {
     if (base == null && inbox && new Dice(SeededRandom.mix(seed, 77)).oneIn(4)) {
       draw.set("settings.misbehaving", true);
     }
+    if (base == null
+        && seed > LAST_GUARDED_SEED
+        && !new Dice(SeededRandom.mix(seed, 851)).oneIn(4)) {
+      draw.set("settings.early_reads", true);
+    }
     if (base == null && inbox && new Dice(SeededRandom.mix(seed, 80)).oneIn(4)) {
       draw.set("settings.backup", true);
     }
