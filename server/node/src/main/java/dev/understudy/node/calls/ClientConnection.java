@@ -83,7 +83,17 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
 
   @Override
   public void expect(List<CallMessage> messages) {
-    calls.replicas.readAhead.expectCalls(messages);
+    if (calls.replicas.readAhead.isUseless()) {
+      return;
+    }
+    int[] partitions = new int[messages.size()];
+    int count = 0;
+    for (CallMessage message : messages) {
+      if (message instanceof Request request) {
+        partitions[count++] = request.partition();
+      }
+    }
+    calls.replicas.readAhead.expect(partitions, count);
   }
 
   @Override

@@ -23,23 +23,10 @@ public final class ReadAhead {
     this.node = node;
   }
 
-  private boolean isUseless() {
+  public boolean isUseless() {
     return node.assignments.replicas().size() < LEAST_REPLICAS;
   }
 
-  public void expectCalls(List<CallMessage> messages) {
-    if (isUseless()) {
-      return;
-    }
-    int[] partitions = new int[messages.size()];
-    int count = 0;
-    for (CallMessage message : messages) {
-      if (message instanceof CallMessage.Request request) {
-        partitions[count++] = request.partition();
-      }
-    }
-    expect(partitions, count);
-  }
 
   /** For any step of the first so many. */
   public void expect(int[] partitions, int count) {
