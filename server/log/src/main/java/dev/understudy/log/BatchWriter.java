@@ -281,8 +281,6 @@ final class BatchWriter {
     List<LoggedPartition> served = new ArrayList<>(0);
     int[] changed = new int[changes.partitions.size()];
     for (int i = 0; i < changed.length; i++) {
-      log.walk.before(changes.partitions, i, LoggedPartition::warm);
-      log.walk.before(changes.partitions, i, LoggedPartition::warmForWriting);
       LoggedPartition partition = changes.partitions.get(i);
       boolean hadRoom = !isFull();
       partition.queued = false;
@@ -351,10 +349,7 @@ final class BatchWriter {
     syncNanos += syncNanos == 0 ? took : (took - syncNanos) / 8;
     position = issuedPosition;
     log.proofs.onSynced(position);
-    for (int i = 0; i < changes.partitions.size(); i++) {
-      log.walk.before(changes.partitions, i, LoggedPartition::warm);
-      changes.partitions.get(i).onWritten();
-    }
+    changes.partitions.forEach(LoggedPartition::onWritten);
     for (Carry carry : changes.carries) {
       carry.partition.onCarried(carry.moved, carry.cuts);
     }

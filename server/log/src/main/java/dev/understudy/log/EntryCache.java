@@ -43,15 +43,6 @@ final class EntryCache {
     return runs == 0 ? 0 : run(0).weightBytes();
   }
 
-  /** The same for the newest run, and for its bytes if they are few. */
-  int warmNewest() {
-    if (runs == 0) {
-      return 0;
-    }
-    byte[] bytes = run(runs - 1).bytes();
-    return bytes[bytes.length / 3] + bytes[bytes.length / 3 * 2] + bytes[bytes.length - 1];
-  }
-
   /** The run that holds an index. */
   @Nullable Entries get(long index) {
     if (index < firstIndex || index >= endIndex) {

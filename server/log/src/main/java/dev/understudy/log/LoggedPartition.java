@@ -226,11 +226,6 @@ final class LoggedPartition implements PartitionLog {
     return shape.warm() + note.length;
   }
 
-  /** The same for what else {@link #writeChanges} needs. */
-  long warmForWriting() {
-    return (cache == null ? 0 : cache.warmNewest()) + (sections == null ? 0 : sections.warm());
-  }
-
   @Override
   public void uncacheThrough(long index) {
     uncachedIndex = Math.min(Math.max(uncachedIndex, index), lastIndex());

@@ -56,10 +56,6 @@ final class SectionIndex {
     return 2L * Long.BYTES * size;
   }
 
-  long warm() {
-    return lastPage[(start + 2 * size) & (lastPage.length - 1)];
-  }
-
   long address(int slot) {
     return word(2 * slot);
   }

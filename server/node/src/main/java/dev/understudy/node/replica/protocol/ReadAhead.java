@@ -2,7 +2,6 @@ package dev.understudy.node.replica.protocol;
 
 import dev.understudy.env.Warmer;
 import dev.understudy.node.link.PeerMessage;
-import dev.understudy.protocol.CallMessage;
 import java.util.List;
 
 /**
@@ -26,7 +25,6 @@ public final class ReadAhead {
   public boolean isUseless() {
     return node.assignments.replicas().size() < LEAST_REPLICAS;
   }
-
 
   /** For any step of the first so many. */
   public void expect(int[] partitions, int count) {
