@@ -29,6 +29,8 @@ final class EventQueries {
   private List<Consumer<Outcome>> probes = new ArrayList<>(0);
 
   private boolean isAtWork;
+  private boolean awaitsTurn;
+  private @Nullable QueryTurns turns;
   private List<PageRequest> sent = List.of();
   private boolean hasLeft;
 
@@ -45,7 +47,7 @@ final class EventQueries {
     if (!wait.isQueued && wait.mayQueue()) {
       wait.isQueued = true;
       queued.add(wait);
-      sendSoon();
+      sendSoon(wait.key != null);
     }
   }
 
@@ -53,7 +55,7 @@ final class EventQueries {
   void addKnown(PageRequest wait) {
     if (wait.mayQueue() && known.add(wait)) {
       wait.isQueued = true;
-      sendSoon();
+      sendSoon(true);
     }
   }
 
@@ -72,14 +74,38 @@ final class EventQueries {
   /** Runs a task when a read has ended, by when the route is as good as it can be. */
   void probe(Consumer<Outcome> then) {
     probes.add(then);
-    sendSoon();
+    sendSoon(false);
   }
 
-  private void sendSoon() {
-    if (!isAtWork) {
+  private void sendSoon(boolean isUrgent) {
+    if (!isAtWork || (awaitsTurn && isUrgent)) {
       isAtWork = true;
-      all.env.atEndOfTurn(this::send);
+      awaitsTurn = false;
+      all.env.atEndOfTurn(this::goOn);
     }
+  }
+
+  /** Only what a feed asks of every partition waits for a turn. */
+  private void goOn() {
+    if (known.isEmpty()
+        && !(queued.isEmpty() && probes.isEmpty())
+        && queued.stream().allMatch(wait -> wait.key == null)) {
+      awaitsTurn = true;
+      turns = all.turnsOf(partition);
+      turns.add(this);
+    } else {
+      send();
+    }
+  }
+
+  /** Returns whether it has begun a read. */
+  boolean sendInItsTurn(QueryTurns given) {
+    if (!awaitsTurn || given != turns) {
+      return false;
+    }
+    awaitsTurn = false;
+    send();
+    return isAtWork;
   }
 
   private void send() {
@@ -105,6 +131,9 @@ final class EventQueries {
           new EventQuery(batch.stream().map(PageRequest::beginRead).toList(), true).encode(),
           (outcome, body) -> {
             sent = List.of();
+            if (turns != null) {
+              turns.onEnded(this);
+            }
             if (hasLeft) {
               return;
             } else if (outcome == Outcome.OK) {
@@ -131,7 +160,7 @@ final class EventQueries {
         putBack(batch.get(i));
       }
     }
-    all.env.atEndOfTurn(this::send);
+    all.env.atEndOfTurn(this::goOn);
   }
 
   private void putBack(PageRequest wait) {
@@ -146,7 +175,7 @@ final class EventQueries {
     List<PageRequest> failed = queued.stream().filter(wait -> wait.topic == null).toList();
     queued.removeIf(wait -> wait.topic == null || wait.isOver());
     failed.forEach(wait -> wait.fail(reason));
-    all.env.schedule(PAUSE_NANOS, this::send);
+    all.env.schedule(PAUSE_NANOS, this::goOn);
   }
 
   /** Reads nothing more, and gives the waits that it has. */

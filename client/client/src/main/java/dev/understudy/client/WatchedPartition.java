@@ -208,6 +208,7 @@ final class WatchedPartition {
 
   private void onProbed(Outcome outcome) {
     isProbing = false;
+    all.unsettled.add(this);
     List<PageRequest> doubters = List.copyOf(awaitingProbe);
     awaitingProbe.clear();
     if (outcome != Outcome.OK && link != null) {
@@ -241,13 +242,11 @@ final class WatchedPartition {
     forgotten.clear();
   }
 
-  /** Whether only a new route would give a tick something to do. */
+  /** Whether only a new route, or its probe's end, would give a tick something to do. */
   boolean isSettled() {
-    return link != null
-        && !topics.isEmpty()
-        && unasked.isEmpty()
+    return !topics.isEmpty()
         && forgotten.isEmpty()
-        && !isRouteDue;
+        && (isProbing || (link != null && unasked.isEmpty() && !isRouteDue));
   }
 
   /** Returns whether it is still needed. */
@@ -262,7 +261,7 @@ final class WatchedPartition {
       return !queries.isIdle();
     }
     followRoute();
-    if (isRouteDue && link != null) {
+    if (isRouteDue && link != null && !isProbing) {
       isRouteDue = !all.refreshRoute.test(number);
     }
     return true;

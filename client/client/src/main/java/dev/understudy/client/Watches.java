@@ -42,11 +42,13 @@ public final class Watches {
   final Map<Integer, WatchLink> links = new LinkedHashMap<>();
 
   private final ClusterClock clock;
-  private final FeedReads feedReads = new FeedReads(this);
   private final Map<Integer, WatchedPartition> partitions = new LinkedHashMap<>();
 
   /** Those that a tick must visit although no route has changed. A feed may have 100,000 others. */
   final Set<WatchedPartition> unsettled = new LinkedHashSet<>();
+
+  /** By node, so that one that is down delays no other. */
+  private final Map<Integer, QueryTurns> turns = new LinkedHashMap<>();
 
   private int seenGeneration;
   RecentPushes recent = new RecentPushes();
@@ -119,7 +121,7 @@ public final class Watches {
 
   /** As {@link #read}, for the events of all of a partition's keys. */
   public Request readFeed(int partition, @Nullable Cursor after, int limit, Reader reader) {
-    return feedReads.start(partition, new EventQuery.Part(null, after, limit), reader);
+    return start(partition, new EventQuery.Part(null, after, limit), false, reader);
   }
 
   PageRequest awaitFeed(int partition, Cursor after, int limit, Reader reader) {
@@ -160,6 +162,10 @@ public final class Watches {
     return partitions.get(partition);
   }
 
+  QueryTurns turnsOf(int partition) {
+    return turns.computeIfAbsent(routes.primary(partition), absent -> new QueryTurns(env));
+  }
+
   WatchLink linkTo(int node) {
     return links.computeIfAbsent(node, absent -> new WatchLink(this, node));
   }
@@ -175,6 +181,7 @@ public final class Watches {
   private void onTick() {
     long now = env.nanos();
     recent.trim(now);
+    turns.values().removeIf(ofNode -> !ofNode.onTick(now));
     while (!idle.isEmpty() && idle.element().checkNanos <= now) {
       Topic topic = idle.remove().topic;
       topic.isListedAsIdle = false;
@@ -220,7 +227,7 @@ public final class Watches {
     feeds.forEach(FeedReader::followAll);
   }
 
-  void placeAgain(int oldPartition, PageRequest wait, boolean isDivided) {
+  private void placeAgain(int oldPartition, PageRequest wait, boolean isDivided) {
     boolean waits = wait.leave();
     if (wait.key == null && isDivided) {
       env.atEndOfTurn(() -> wait.fail("the cluster has just got more partitions"));

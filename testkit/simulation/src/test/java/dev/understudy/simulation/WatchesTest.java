@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -395,6 +396,25 @@ class WatchesTest {
       story.run(ofSeconds(40));
 
       assertEquals(1, once.cursors.size());
+    }
+  }
+
+  @Test
+  void thousandsOfPartitionsThatAreDownDoNotKeepTheOthersFromTheirTurns() {
+    try (Story story =
+        story("settings.store", "disk", "fleet.partitions", 15_000, "fleet.replicas", 1)) {
+      List<String> users =
+          IntStream.range(0, 60)
+              .mapToObj(i -> "u" + i)
+              .filter(user -> story.config(user).primary().node() != 0)
+              .toList();
+      users.forEach(user -> story.client.send("append", user, "hi").await());
+      story.stop(0, Machine::kill);
+      Indexer indexer = new Indexer(story.client, FeedCursor.OLDEST);
+      story.run(ofSeconds(2));
+
+      assertEquals(Set.copyOf(users), Set.copyOf(indexer.keys));
+      story.start(0);
     }
   }
 

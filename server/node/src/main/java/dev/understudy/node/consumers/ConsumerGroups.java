@@ -6,18 +6,19 @@ import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.replica.Replicas;
 import dev.understudy.node.replica.due.PrimaryTerm;
 import dev.understudy.protocol.GroupLag;
+import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.wire.Family;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.consumers.ConsumerMessage;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** The consumer groups of one loop, and the clients that read them. */
 public final class ConsumerGroups {
@@ -37,7 +38,13 @@ public final class ConsumerGroups {
   final Set<ConsumerConnection> connections = new LinkedHashSet<>();
 
   private final Replicas replicas;
-  private final Set<PartitionGroups> partitions = new LinkedHashSet<>();
+  private final Map<Integer, PartitionGroups> partitions = new HashMap<>();
+
+  // A pulse would otherwise visit each of those, and a loop may lead 100,000.
+  private final BitSet inUse = new BitSet();
+  private final BitSet served = new BitSet();
+  private final BitSet current = new BitSet();
+
   private final Set<PartitionGroups> unlisted = new LinkedHashSet<>();
 
   /** With the time of the first change, oldest first. */
@@ -70,13 +77,7 @@ public final class ConsumerGroups {
   /** Of the partitions that it leads, by name. */
   public List<GroupLag> lags() {
     long nowMillis = parts.clock().wallMillis();
-    return GroupLag.merge(queues.values().stream().flatMap(queue -> lagsOf(queue, nowMillis)));
-  }
-
-  private static Stream<GroupLag> lagsOf(GroupQueue queue, long nowMillis) {
-    return Stream.concat(
-        queue.partitions.values().stream().map(progress -> progress.lag(nowMillis)),
-        Stream.ofNullable(queue.restsIn.isEmpty() ? null : new GroupLag(queue.name, 0, 0, 0, 0)));
+    return GroupLag.merge(queues.values().stream().flatMap(queue -> queue.lags(nowMillis)));
   }
 
   boolean hasGroupsAtRestIn(int partition) {
@@ -97,7 +98,9 @@ public final class ConsumerGroups {
 
   private PartitionGroups onTermBegun(PrimaryTerm term) {
     PartitionGroups partition = new PartitionGroups(this, term);
-    partitions.add(partition);
+    partitions.put(term.partition(), partition);
+    inUse.set(term.partition());
+    onListingMoved(partition);
     if (!partition.isCurrent()) {
       unlisted.add(partition);
     }
@@ -105,12 +108,29 @@ public final class ConsumerGroups {
   }
 
   void onTermEnded(PartitionGroups partition) {
-    partitions.remove(partition);
+    int number = partition.term.partition();
+    if (partitions.remove(number, partition)) {
+      inUse.clear(number);
+      served.clear(number);
+      current.clear(number);
+    }
     unlisted.remove(partition);
   }
 
+  /** It must come whenever the partition may have become served or current, or ceased to be. */
+  void onListingMoved(PartitionGroups partition) {
+    if (isLed(partition)) {
+      served.set(partition.term.partition(), partition.isServed());
+      current.set(partition.term.partition(), partition.isCurrent());
+    }
+  }
+
+  private boolean isLed(PartitionGroups partition) {
+    return partitions.get(partition.term.partition()) == partition;
+  }
+
   void listSoon(PartitionGroups partition) {
-    if (partitions.contains(partition)) {
+    if (isLed(partition)) {
       unlisted.add(partition);
     }
   }
@@ -155,9 +175,10 @@ public final class ConsumerGroups {
       pulsedNanos = now;
       queues.values().forEach(this::forgetPartitionsLedElsewhere);
       if (!connections.isEmpty()) {
-        BitSet resting = restingPartitions();
-        BitSet served = servedBeside(resting);
-        List.copyOf(connections).forEach(connection -> connection.pulse(served));
+        BitSet sole = solePartitions();
+        BitSet resting = restingAmong(sole);
+        BitSet named = servedAmong(sole, resting);
+        List.copyOf(connections).forEach(connection -> connection.pulse(named));
         queues.values().forEach(queue -> tellOfLacking(queue, resting));
       }
     }
@@ -165,51 +186,56 @@ public final class ConsumerGroups {
 
   private void forgetPartitionsLedElsewhere(GroupQueue queue) {
     if (!queue.restsIn.isEmpty()) {
-      BitSet led = new BitSet();
-      replicas.forEachLed((primary, ofPrimary) -> ofPrimary.addResting(led));
-      partitions.forEach(each -> led.set(each.term.partition()));
+      BitSet led = restingPartitions();
+      led.or(inUse);
       queue.restsIn.and(led);
     }
   }
 
   BitSet servedPartitions() {
-    return servedBeside(restingPartitions());
+    BitSet sole = solePartitions();
+    return servedAmong(sole, restingAmong(sole));
   }
 
-  private BitSet restingPartitions() {
+  /** A primary that is cut off from its peers must not keep consumers from looking for the next. */
+  private BitSet solePartitions() {
     long now = parts.clock().turnNanos();
-    BitSet resting = new BitSet();
+    BitSet sole = new BitSet();
     replicas.forEachLed(
         (primary, ofPrimary) -> {
           if (PrimaryTerm.wasSoleAt(primary, now - ConsumerMessage.PULSE_NANOS, now)) {
-            ofPrimary.addResting(resting);
+            for (PartitionRanges.Run run : primary.replica.config().partitions().runs()) {
+              sole.set(run.first(), run.first() + run.count());
+            }
           }
         });
+    return sole;
+  }
+
+  private BitSet restingPartitions() {
+    BitSet resting = new BitSet();
+    replicas.forEachLed((primary, ofPrimary) -> ofPrimary.addResting(resting));
     return resting;
   }
 
-  private BitSet servedBeside(BitSet resting) {
-    long now = parts.clock().turnNanos();
-    BitSet served = (BitSet) resting.clone();
-    for (PartitionGroups each : partitions) {
-      // A primary that is cut off from its peers must not keep consumers from looking for the next.
-      if (each.isServed() && each.term.wasSolePrimaryAt(now - ConsumerMessage.PULSE_NANOS, now)) {
-        served.set(each.term.partition());
-      }
-    }
-    return served;
+  private BitSet restingAmong(BitSet sole) {
+    BitSet resting = restingPartitions();
+    resting.and(sole);
+    return resting;
+  }
+
+  private BitSet servedAmong(BitSet sole, BitSet resting) {
+    BitSet named = (BitSet) served.clone();
+    named.and(sole);
+    named.or(resting);
+    return named;
   }
 
   /** The group has been destroyed, or a recovery has taken its creation back. */
   private void tellOfLacking(GroupQueue queue, BitSet resting) {
     if (!queue.members.isEmpty()) {
-      IntStream inUse =
-          partitions.stream()
-              .filter(PartitionGroups::isCurrent)
-              .mapToInt(each -> each.term.partition())
-              .filter(partition -> !queue.partitions.containsKey(partition));
       List<Integer> lacking =
-          IntStream.concat(inUse, resting.stream().filter(each -> !queue.restsIn.get(each)))
+          IntStream.concat(without(current, queue.isIn), without(resting, queue.restsIn))
               .limit(MOST_LACKING)
               .boxed()
               .toList();
@@ -217,6 +243,12 @@ public final class ConsumerGroups {
         member.connection.send(new ConsumerMessage.Lacking(member.number, lacking));
       }
     }
+  }
+
+  private static IntStream without(BitSet all, BitSet left) {
+    BitSet rest = (BitSet) all.clone();
+    rest.andNot(left);
+    return rest.stream();
   }
 
   void alarm(String text) {

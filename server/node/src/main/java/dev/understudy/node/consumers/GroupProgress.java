@@ -91,7 +91,7 @@ final class GroupProgress {
     knownCluster = row.knownCluster();
     heardRecoveries = row.heardRecoveries();
     tookBack = stored.missesPromotion() || heardRecoveries != owner.recoveries;
-    queue.partitions.put(partition(), this);
+    queue.add(this);
     row.position().lagging().forEach(owed -> open(owed.key(), false, owed.after()).resume(owed));
     onCommittedThrough(owner.latest);
   }
@@ -109,6 +109,7 @@ final class GroupProgress {
       alarm("has missed events that expired before it read them. `status` counts them");
     }
     dropped = stored.dropped().events();
+    noteLag();
     offerLoss();
     // Until their outcomes are saved, events that are done still look retried.
     if (unsaved.isEmpty()) {
@@ -126,6 +127,7 @@ final class GroupProgress {
     KeyBacklog backlog = new KeyBacklog(this, key, isRetry, unreadAfter);
     (isRetry ? retries : keys).put(key, backlog);
     keyChars += key.length();
+    noteLag();
     return backlog;
   }
 
@@ -161,6 +163,7 @@ final class GroupProgress {
 
   private void onCommittedThrough(Cursor latest) {
     next = next == null && latest.isAfter(through) ? latest : next;
+    noteLag();
     wantReadIfBehind();
   }
 
@@ -394,6 +397,16 @@ final class GroupProgress {
         && dropped == 0
         && !tookBack
         && !queue.all.isUnsaved(this);
+  }
+
+  boolean hasNothingToReport() {
+    return keys.isEmpty() && next == null && setAside == 0 && dropped == 0 && toldDropped == 0;
+  }
+
+  private void noteLag() {
+    if (!isOver && !hasNothingToReport()) {
+      queue.lagging.add(this);
+    }
   }
 
   GroupLag lag(long nowMillis) {

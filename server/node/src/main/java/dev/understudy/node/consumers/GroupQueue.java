@@ -1,6 +1,7 @@
 package dev.understudy.node.consumers;
 
 import dev.understudy.api.Cursor;
+import dev.understudy.protocol.GroupLag;
 import dev.understudy.service.consumers.ConsumerMessage;
 import dev.understudy.service.consumers.ConsumerMessage.Delivery;
 import dev.understudy.service.consumers.EventId;
@@ -13,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,12 @@ final class GroupQueue {
   final ConsumerGroups all;
   final String name;
   final Map<Integer, GroupProgress> partitions = new LinkedHashMap<>();
+
+  /** The numbers of those. */
+  final BitSet isIn = new BitSet(0);
+
+  /** Those of them that may have something to report. */
+  final Set<GroupProgress> lagging = new LinkedHashSet<>();
 
   /** The partitions that had the group when they last began to rest. */
   final BitSet restsIn = new BitSet(0);
@@ -239,8 +247,24 @@ final class GroupQueue {
     areReadsDue = false;
   }
 
+  Stream<GroupLag> lags(long nowMillis) {
+    lagging.removeIf(GroupProgress::hasNothingToReport);
+    boolean exists = !partitions.isEmpty() || !restsIn.isEmpty();
+    return Stream.concat(
+        lagging.stream().map(progress -> progress.lag(nowMillis)),
+        Stream.ofNullable(exists ? new GroupLag(name, 0, 0, 0, 0) : null));
+  }
+
+  void add(GroupProgress progress) {
+    partitions.put(progress.partition(), progress);
+    isIn.set(progress.partition());
+  }
+
   void remove(GroupProgress progress) {
-    partitions.remove(progress.partition(), progress);
+    if (partitions.remove(progress.partition(), progress)) {
+      isIn.clear(progress.partition());
+    }
+    lagging.remove(progress);
     awaitingRead.remove(progress);
     withLoss.remove(progress);
   }

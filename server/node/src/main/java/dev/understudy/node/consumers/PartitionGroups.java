@@ -72,6 +72,7 @@ final class PartitionGroups implements SystemWork {
 
   void listAgain() {
     isListingDue = true;
+    all.onListingMoved(this);
     all.listSoon(this);
   }
 
@@ -81,6 +82,7 @@ final class PartitionGroups implements SystemWork {
       return false;
     }
     isListing = true;
+    all.onListingMoved(this);
     term.inTurn(this::list);
     return true;
   }
@@ -102,6 +104,7 @@ final class PartitionGroups implements SystemWork {
       if (begunAt == resets) {
         take(ListGroups.RESULT.fromBytes(result));
       }
+      all.onListingMoved(this);
     } else {
       all.parts
           .env()

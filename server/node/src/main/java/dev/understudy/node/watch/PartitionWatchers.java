@@ -49,9 +49,6 @@ final class PartitionWatchers implements SystemWork {
   private final Long2ObjectHashMap<List<Watcher>> others = new Long2ObjectHashMap<>();
   private int watches;
 
-  /** The partition's, as of the last pulse. */
-  private List<Integer> machines = List.of();
-
   /** The last event that has committed, if the feed has been watched ever since. */
   private @Nullable Cursor feedEnd;
 
@@ -70,12 +67,21 @@ final class PartitionWatchers implements SystemWork {
   }
 
   void join(Watcher watcher) {
-    machines = members.isEmpty() ? primaryTerm.machines() : machines;
+    if (members.isEmpty()) {
+      all.primaries
+          .computeIfAbsent(primaryTerm.primary(), absent -> new WatchedPrimary(primaryTerm))
+          .partitions
+          .add(this);
+    }
     all.freeBytes -= members.add(watcher) ? Watchers.BYTES_A_MEMBER : 0;
   }
 
   void leave(Watcher watcher) {
     all.freeBytes += members.remove(watcher) ? Watchers.BYTES_A_MEMBER : 0;
+    WatchedPrimary watched = members.isEmpty() ? all.primaries.get(primaryTerm.primary()) : null;
+    if (watched != null && watched.partitions.remove(this) && watched.partitions.isEmpty()) {
+      all.primaries.remove(primaryTerm.primary());
+    }
   }
 
   void add(long topic, Watcher watcher) {
@@ -119,16 +125,9 @@ final class PartitionWatchers implements SystemWork {
     }
   }
 
-  /** Has its watchers check their route, if it may have a successor or has a new backup. */
-  void beforePulse(long lastNanos, long nowNanos) {
-    if (members.isEmpty()) {
-      return;
-    }
-    List<Integer> former = machines;
-    machines = primaryTerm.machines();
-    if (!primaryTerm.wasSolePrimaryAt(lastNanos, nowNanos) || !former.containsAll(machines)) {
-      members.forEach(watcher -> watcher.doubt(partition));
-    }
+  /** Has its watchers check their route. */
+  void doubt() {
+    members.forEach(watcher -> watcher.doubt(partition));
   }
 
   @Override

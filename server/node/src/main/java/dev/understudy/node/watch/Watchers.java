@@ -4,6 +4,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.replica.Replicas;
 import dev.understudy.node.replica.due.PrimaryTerm;
+import dev.understudy.node.replica.protocol.Primary;
 import dev.understudy.protocol.wire.Family;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.service.events.WatchMessage;
@@ -24,6 +25,7 @@ public final class Watchers {
   final Replicas replicas;
   final Set<Watcher> connected = new LinkedHashSet<>();
   final Map<Integer, PartitionWatchers> audiences = new LinkedHashMap<>();
+  final Map<Primary, WatchedPrimary> primaries = new LinkedHashMap<>(0);
   long freeBytes;
 
   private boolean isPulsing;
@@ -64,9 +66,7 @@ public final class Watchers {
   /** A primary that is cut off from its peers would otherwise keep its watchers from the next. */
   private void pulse() {
     long now = env.nanos();
-    for (PartitionWatchers partitionWatchers : audiences.values()) {
-      partitionWatchers.beforePulse(now - WatchMessage.PULSE_NANOS, now);
-    }
+    primaries.values().forEach(each -> each.beforePulse(now - WatchMessage.PULSE_NANOS, now));
     List.copyOf(connected).forEach(Watcher::pulse);
     isPulsing = !connected.isEmpty();
     if (isPulsing) {

@@ -27,6 +27,11 @@ public final class PrimaryTerm {
     return led.number;
   }
 
+  /** The partitions of a stream share it, and all that depends only on it. */
+  public Primary primary() {
+    return primary;
+  }
+
   /** Whether the partition was idle when its work began, so that there is no need to look. */
   public boolean hasRested() {
     return led.knownIdleUntilMillis != 0;
