@@ -6,9 +6,9 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Gives one node's partitions their turns for the reads that a feed makes of all at once: at its start, and
- * after each fault. Hundreds of thousands would stand in front of the nodes' other callers, and
- * spend their time-out there. See journal/streams-by-default.md.
+ * Gives one node's partitions their turns for the reads that a feed makes of all at once: at its
+ * start, and after each fault. Hundreds of thousands would stand in front of the nodes' other
+ * callers, and spend their time-out there. See journal/streams-by-default.md.
  */
 final class QueryTurns {
   private static final int MOST_UNDER_WAY = 512;
