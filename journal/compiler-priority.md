@@ -53,3 +53,27 @@ So the long wait is there without it too, and its gain is within the noise. The 
 ## Withdrawn
 
 The gain was within the noise, and starting its thread [ended nodes](bugs/thread-limit-ends-nodes.md) that were at their limit of tasks. A node no longer changes any priority.
+
+## Taken up again, for a zone's return
+
+The runs above were of nodes with two cores, and of the first second of a fault. [A trace of a return](tracing-a-return.md) on nodes of one core showed more to gain. The optimizing compiler took 15 to 27% of each survivor while it fed the catch-up, and 40% of each returned node for 25 s.
+Those nodes had no idle time, so the backlog of any stop stayed.
+
+Four clusters of six nodes ran side by side on an idle machine of 32 cores, at 57% of their mean peak, through a zone's loss and return under noise. A script lowered the priority on all nodes after the warm-up, and on the returning ones at their start. **Answers were not checked.**
+
+| Niceness | The longest wait from the return on, in s, for six seeds | p99 of the phase, ms | Whole after, s |
+|---|---|---|---|
+| 0 | 1.0; 0.9; 1.6; 1.8; 0.6; 0.8 | 291 to 541 | 14 to 22 |
+| **5** | 0.8; 0.4; 0.4; 1.0; 0.4; 0.7 | 209 to 311 | 15 to 22 |
+| 10 | 0.4; 0.5; 0.7; 1.0; 0.7; 1.3 | 219 to 356 | 17, 24, and four not within 26 |
+| 19 | 0.4; 0.4; 0.6; 0.8; 0.5; 0.7 | 179 to 307 | None within 26 |
+
+The last row looks good only because the zone never rejoined. Five steps won on every seed, and made the zone whole 1 s later in the median. The loss itself showed no gain, and on one seed cost 1.0 s against 0.4.
+
+So `CompilerPriority` is back, with three differences:
+
+- It lowers by 5, where it had lowered by 12.
+- It acts at the first configuration that lacks a member, so it covers the node that returns. A new cluster still warms up at full priority.
+- Its thread starts with the node, and a `renice` that cannot start costs nothing but the gain.
+
+The JVM's own `CompilerThreadPriority` was not tried. It applies from the start, and to the quick compiler too, which a cold node needs most. Nor was a larger step for survivors alone, whose compilers still take 15 to 20% for the three seconds of a catch-up.

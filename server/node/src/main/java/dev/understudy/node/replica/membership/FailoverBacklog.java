@@ -36,6 +36,12 @@ public final class FailoverBacklog {
   private static final int MORE_CALLS_PER_TURN = 8;
 
   /**
+   * Turns double while the oldest work is this much older than at the beginning. Where each is long
+   * for other reasons, a few more calls in each would take a second to outpace the load.
+   */
+  private static final long LOSING_NANOS = 100_000_000;
+
+  /**
    * Work is ripe at the pace at which it came, and then ever sooner: after this time it has gained
    * as much. Begun at once, younger calls would fill the worker's queue and the peers' turns while
    * the oldest wait for their takeovers.
@@ -225,12 +231,18 @@ public final class FailoverBacklog {
       runWarm(jobs.subList(from, Math.min(jobs.size(), from + WARMED_TOGETHER)));
     }
     boolean isBehind = done >= turnCalls;
-    turnCalls += isBehind ? MORE_CALLS_PER_TURN : 0;
+    if (isBehind) {
+      turnCalls += isLosingGround(now) ? turnCalls : MORE_CALLS_PER_TURN;
+    }
     isDue = !items.isEmpty();
     if (isDue) {
       env.schedule(isBehind ? 0 : PAUSE_NANOS, workOff);
     }
     node.pushedConfigs.announceIfEmpty();
+  }
+
+  private boolean isLosingGround(long now) {
+    return !items.isEmpty() && now - items.element().sinceNanos > lagNanos + LOSING_NANOS;
   }
 
   private Job removeOldest() {

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.conversion.Converter;
 import dev.understudy.emulator.World;
 import dev.understudy.env.Environment;
+import dev.understudy.env.Work;
 import dev.understudy.log.LogSettings;
 import dev.understudy.log.NodeLog;
 import dev.understudy.log.PartitionLog;
@@ -43,9 +44,11 @@ import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,6 +122,35 @@ class ReplicaTest {
 
     assertFalse(replica.isComplete());
     assertFalse(replica.appliesAtLeisure());
+  }
+
+  /** At eight more calls in each, these would take 44 turns. */
+  @Test
+  void longTurnsDoNotHoldAFailoversBacklogBack() {
+    FailoverBacklog failoverBacklog = learner().node.failoverBacklog;
+    failoverBacklog.begin();
+    for (int partition = 0; partition < 2500; partition++) {
+      failoverBacklog.addConfig(partition, env.nanos());
+    }
+    int[] turns = {0};
+    takeLongTurns(() -> !failoverBacklog.isEmpty() && ++turns[0] > 0);
+
+    world.await(failoverBacklog::isEmpty, ofSeconds(5));
+
+    assertTrue(turns[0] > 5 && turns[0] < 15, turns[0] + " turns");
+  }
+
+  private void takeLongTurns(BooleanSupplier goesOn) {
+    long turnNanos = Duration.ofMillis(20).toNanos();
+    long roleNanos = world.hardware().prices().nanos(Work.ROLE, 1);
+    env.schedule(
+        0,
+        () -> {
+          if (goesOn.getAsBoolean()) {
+            LongStream.range(0, turnNanos / roleNanos).forEach(each -> env.did(Work.ROLE));
+            takeLongTurns(goesOn);
+          }
+        });
   }
 
   @Test
