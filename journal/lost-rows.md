@@ -13,12 +13,14 @@ A partition with such rows gave no copy, so it stayed on the disks that it had, 
 ## The rules
 
 - A place that has failed for ten tries becomes a `BadPlace` of its run, in the list. A start and a copy's receiver take it up as a flaw, so neither passes for whole.
+- Only a primary gives such a copy, once it has asked its peers for the rows in vain.
 - Only such runs go unchecked, with zeros for sectors that give an error. They arrive without a checksum of the whole, so they are never passed on as sound. If the error has passed meanwhile, the checksum fits, and the run arrives sound.
 - A replica asks for such a copy only if it has no state, or if its shelved one was asked for the lost rows and is too old or lacks them too. That state's files are kept, since they may have an earlier form of the rows.
 - Such a copy counts as whole only beside a damaged primary, and once every intact former has turned out to be damaged too. Otherwise the managers would let that former go, and the log from which it could catch up. That costs writes once the log is full, until the operator starts or removes it.
 
 ## Wrong guesses
 
+- At first ten tries of the disk were enough to give such a copy. On busy cores it then arrived before a peer's rows did, and the partition counted as whole while keys failed (`store/two-damaged-copies-make-no-whole-one`).
 - The pause between a damaged backup's tries at a repair grows to a minute. That did no harm while such a backup was no copy. Now a test killed both healed members within it. So a primary that becomes whole opens its damaged followers anew, which ends their pause.
 - A row of its own, beside the request ids, was to say how far a shared run goes. It would share their block, so a merge would open lost ids that `resume` has replaced. And an earlier release would carry it past newer rows. It is now part of the ids' row.
 - At first it was enough that each former was back as a learner. By reading, the waiting copy could then count as whole, and the log go from which the former would have caught up. No story showed that race, so the stricter rule has no test of its own.

@@ -51,6 +51,9 @@ public final class RunHealth {
   /** Of any one place. */
   private volatile int mostTries;
 
+  /** Whether a {@link RunRepair} has found no replica with the rows. Only a primary makes one. */
+  boolean isMendingInVain;
+
   /** Null unless a peer is awaited. */
   private volatile @Nullable Timer peerWait;
 
@@ -101,6 +104,7 @@ public final class RunHealth {
   /** Whether a copy would have to go without some rows, and can say so to its receiver. */
   public boolean hasGivenUpOnRows() {
     return mostTries >= QUICK_TRIES
+        && isMendingInVain
         && flaws.stream().noneMatch(flaw -> flaw.read.run.badPlaces.isEmpty());
   }
 
@@ -264,6 +268,7 @@ public final class RunHealth {
 
   private void forget(Flaw flaw) {
     flaws.remove(flaw);
+    isMendingInVain &= !flaws.isEmpty();
     list(flaw.read.run);
     if (flaws.stream().noneMatch(other -> other.read.run == flaw.read.run)) {
       flaw.read.run.isBeyondMending = false;

@@ -45,6 +45,9 @@ public final class RunRepair implements Snapshots {
   /** The holes may have changed by then. */
   private static final long PATIENCE_NANOS = 300_000_000_000L;
 
+  /** Each of a partition's other nodes has been asked more than once by then. */
+  private static final int HOPEFUL_ATTEMPTS = 8;
+
   private final RunEngine engine;
   private final Environment env;
   private final Shard shard;
@@ -54,6 +57,7 @@ public final class RunRepair implements Snapshots {
   private @Nullable Loss loss;
   private @Nullable Patch patch;
   private long progressNanos;
+  private int attempts;
 
   /** What the source of the last offer has said of its stream, until that is imported. */
   private @Nullable Position streamEnd;
@@ -97,6 +101,7 @@ public final class RunRepair implements Snapshots {
           if (holes != null) {
             shard.members().forEach(member -> consider(member, holes));
           }
+          shard.health.isMendingInVain |= loss == null && isWanted();
         });
   }
 
@@ -164,6 +169,7 @@ public final class RunRepair implements Snapshots {
 
   @Override
   public byte[] wantedPart(int partition) {
+    shard.health.isMendingInVain |= ++attempts > HOPEFUL_ATTEMPTS;
     return Holes.CODEC.toBytes(
         Objects.requireNonNull(loss).holes.inside(shard.stored().prefixOf(partition)));
   }
@@ -209,6 +215,7 @@ public final class RunRepair implements Snapshots {
       done.onComplete(new IOException("its state may have writes that were given up"));
       return;
     }
+    shard.health.isMendingInVain = false;
     engine.catalog.hold(rows);
     patch = new Patch(rows.lowest(), position.index());
     from.abandon();
