@@ -29,7 +29,7 @@ final class RetryPace {
   private static final int LEAST_GATHERED_CALLS = 2;
   private static final int GATHER_SHARE = 6;
   private static final long LEAST_GATHER_NANOS = 1_000_000;
-  private static final long LONGEST_GATHER_NANOS = 8_000_000;
+  private static final long LONGEST_GATHER_NANOS = 16_000_000;
 
   /** With very many links it waits longer, so that it sends about 8,000 packets a second. */
   private static final long PACKET_NANOS = 120_000;

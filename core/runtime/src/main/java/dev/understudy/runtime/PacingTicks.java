@@ -14,11 +14,16 @@ import java.util.ArrayDeque;
 public final class PacingTicks {
   static final long BEAT_NANOS = 500_000;
 
+  /** With fewer connections to write to, halving the clients' packets is not worth a gap's wait. */
+  static final int CROWD = 32;
+
   private final ArrayDeque<Runnable> heldSends = new ArrayDeque<>();
   private Pacing pacing = new Pacing(0, () -> 0);
   private long gapNanos;
   private long readAtNanos;
   private long sendAtNanos;
+  private long sendings;
+  private boolean isCrowded;
   private boolean leftUnread;
   private boolean isOnBeat;
   private long beatNanos;
@@ -61,6 +66,19 @@ public final class PacingTicks {
     heldSends.add(send);
   }
 
+  /** The number of the present sending. */
+  public long sending() {
+    return sendings;
+  }
+
+  /**
+   * Whether a client that was written to in that sending should {@link #hold} on for one more. A
+   * write's answer is one hop of its four, and a fleet has several times more clients than peers.
+   */
+  public boolean skipsClient(long itsLastSending) {
+    return isCrowded && itsLastSending == sendings - 1;
+  }
+
   /** Called between turns. Sends what is due, and says how long to leave the sockets unread. */
   long restNanos(long nowNanos, boolean gathers) {
     gapNanos = pacing.gapNanos(nowNanos);
@@ -80,7 +98,7 @@ public final class PacingTicks {
       return readAgain ? 0 : Math.max(0, beatNanos - nowNanos);
     }
     if (!isPacing() || nowNanos >= sendAtNanos) {
-      sendHeld();
+      sendHeld(isPacing());
       sendAtNanos = nowNanos + gapNanos;
       readAtNanos = nowNanos;
     }
@@ -105,11 +123,17 @@ public final class PacingTicks {
   }
 
   void sendHeld() {
+    sendHeld(false);
+  }
+
+  private void sendHeld(boolean maySkip) {
     if (fetches) {
       fetch.run();
     }
-    for (Runnable send = heldSends.poll(); send != null; send = heldSends.poll()) {
-      send.run();
+    sendings++;
+    isCrowded = maySkip && heldSends.size() >= CROWD;
+    for (int left = heldSends.size(); left > 0; left--) {
+      heldSends.remove().run();
     }
   }
 }

@@ -78,6 +78,32 @@ class PacingTest {
     assertTrue(sent.contains("late"));
   }
 
+  @Test
+  void inACrowdABusyClientIsWrittenToInEverySecondGap() {
+    long gap = gapAfter(16, 5);
+    assertEquals(List.of(true, false, true, false), sendingsToOneOf(PacingTicks.CROWD, gap));
+    assertEquals(List.of(true, true, true, true), sendingsToOneOf(PacingTicks.CROWD - 1, gap));
+  }
+
+  private List<Boolean> sendingsToOneOf(int connections, long gap) {
+    PacingTicks ticks = new PacingTicks();
+    ticks.follow(pacing);
+    List<Boolean> written = new ArrayList<>();
+    long[] last = {-1};
+    for (int tick = 0; tick < 4; tick++) {
+      ticks.hold(
+          () -> {
+            written.add(!ticks.skipsClient(last[0]));
+            last[0] = ticks.skipsClient(last[0]) ? last[0] : ticks.sending();
+          });
+      for (int other = 1; other < connections; other++) {
+        ticks.hold(() -> {});
+      }
+      ticks.restNanos(nowNanos + tick * gap, false);
+    }
+    return written;
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aPacedLoopKeepsHeldAndLargeFramesInOrder(boolean hasSocketThread) throws Exception {

@@ -236,6 +236,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   @Override
   public void rationReading() {
     sizes.ration();
+    backlog.isClient = true;
     if (admission != null && ending == null) {
       admission.onClient(this);
     }

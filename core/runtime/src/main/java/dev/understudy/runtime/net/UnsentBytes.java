@@ -20,12 +20,15 @@ final class UnsentBytes {
   static final int MAX_HELD_BYTES = 16 << 10;
 
   private final Loop loop;
-  private final Runnable sendHeld = this::sendHeld;
+  private final Runnable onTick = this::onTick;
 
   /** Frames that wait for the moment of their tick. They do not count as a backlog. */
   private @Nullable ByteBuf held;
 
   private int lastHeldBytes;
+  private long lastSending = -1;
+
+  boolean isClient;
 
   /** Null until the other side is reached and, under TLS, identified. */
   private volatile @Nullable Channel socket;
@@ -57,10 +60,22 @@ final class UnsentBytes {
     }
     if (held == null) {
       held = allocator.directBuffer(Math.min(MAX_HELD_BYTES, 2 * Math.max(whole, lastHeldBytes)));
-      loop.ticks.hold(sendHeld);
+      loop.ticks.hold(onTick);
     }
     held.writeInt(length).writeBytes(frame, 0, length);
     return true;
+  }
+
+  private void onTick() {
+    if (held == null) {
+      return;
+    }
+    if (isClient && loop.ticks.skipsClient(lastSending)) {
+      loop.ticks.hold(onTick);
+    } else {
+      lastSending = loop.ticks.sending();
+      sendHeld();
+    }
   }
 
   void sendHeld() {
