@@ -29,7 +29,10 @@ final class RetryPace {
   private static final int LEAST_GATHERED_CALLS = 2;
   private static final int GATHER_SHARE = 6;
   private static final long LEAST_GATHER_NANOS = 1_000_000;
-  private static final long LONGEST_GATHER_NANOS = 16_000_000;
+  private static final long LONGEST_GATHER_NANOS = 8_000_000;
+
+  /** So large a fleet has more clients than a node has peers, and is worth twice that wait. */
+  private static final int CROWDED_LINKS = 32;
 
   /** With very many links it waits longer, so that it sends about 8,000 packets a second. */
   private static final long PACKET_NANOS = 120_000;
@@ -77,7 +80,8 @@ final class RetryPace {
    */
   long gatherNanos(int openCalls, int links) {
     boolean gains = links >= LEAST_GATHERING_LINKS && openCalls >= LEAST_GATHERED_CALLS * links;
-    long forNodes = Math.min(LONGEST_GATHER_NANOS, usualNanos / GATHER_SHARE);
+    long longestNanos = LONGEST_GATHER_NANOS * (links >= CROWDED_LINKS ? 2 : 1);
+    long forNodes = Math.min(longestNanos, usualNanos / GATHER_SHARE);
     long forItself =
         Math.min(Math.min(links, MOST_PACKETS) * PACKET_NANOS, usualNanos / MOST_GATHER_SHARE);
     long nanos = Math.max(forNodes, forItself);
