@@ -80,12 +80,12 @@ class PacingTest {
 
   @Test
   void inACrowdABusyClientIsWrittenToInEverySecondGap() {
-    long gap = gapAfter(16, 5);
-    assertEquals(List.of(true, false, true, false), sendingsToOneOf(PacingTicks.CROWD, gap));
-    assertEquals(List.of(true, true, true, true), sendingsToOneOf(PacingTicks.CROWD - 1, gap));
+    gapAfter(16, 5);
+    assertEquals(List.of(true, false, true, false), sendingsToOneOf(PacingTicks.CROWD));
+    assertEquals(List.of(true, true, true, true), sendingsToOneOf(PacingTicks.CROWD - 1));
   }
 
-  private List<Boolean> sendingsToOneOf(int connections, long gap) {
+  private List<Boolean> sendingsToOneOf(int connections) {
     PacingTicks ticks = new PacingTicks();
     ticks.follow(pacing);
     List<Boolean> written = new ArrayList<>();
@@ -99,7 +99,7 @@ class PacingTest {
       for (int other = 1; other < connections; other++) {
         ticks.hold(() -> {});
       }
-      ticks.restNanos(nowNanos + tick * gap, false);
+      ticks.restNanos(nowNanos + tick * LONGEST, false);
     }
     return written;
   }
