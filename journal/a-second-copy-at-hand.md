@@ -45,4 +45,4 @@ A node that is aside goes on taking its share of the network and of its disk. A 
 
 ## What stands in the way
 
-The 3.7 s are plain overload. Seven warm nodes carry what twelve carried at 80%, all are 100% busy, and the one that shares most partitions with the cold node must lead 168 where others lead 112. At 74% of the peak the same scenario waited 1.1 and 2.0 s on two seeds.
+The 3.7 s are plain overload. Seven warm nodes carry what twelve carried at 80%, all are 100% busy, and the one that shares most partitions with the cold node must lead 168 where others lead 112. At 74% of the peak the same scenario waited 1.1 and 2.0 s on two seeds, and 1.5 and 1.9 s with [the later rule for stops](stops-that-all-nodes-have.md). In 384 streams it went from 19.6 s to 1.4 s, with both and with other changes to catching up.

@@ -12,6 +12,6 @@
 
 **Test.** The same. Of 12 seeds, 8 waited over a second without the fix. With it, the longest wait in 20 seeds is 650 ms.
 
-Since then a last member [waits for a copy](last-member-skipped-its-backlog.md), here for 2.5 s. The test allows those partitions 3 s for that, and demands that each has a sound learner within a second.
+Since then the slow node is [kept in reserve](../a-second-copy-at-hand.md), and is the second copy until the other has the state. The test demands that each partition has a sound learner within a second.
 
 **Cost.** Up to one more copy for each partition of the node on trial.
