@@ -7,7 +7,7 @@ On 18 machines, a zone that had been cut off for 15 s still lacked 625 of 1,350 
 Nine nodes on one machine never showed it. There a primary has over 32 partitions for each peer, and such a [crowd](leaving-and-returning.md) passes over the log in stretches of up to 24 MB.
 In a larger fleet it has about 20, and with streams two or three. Each of those reads a batch of its own, and waits for the ack before the next.
 
-A batch was limited to 256 KB, but also to **4 MB of the shared log**. For one partition of 225 that is 18 KB. A node of that fleet logs about 50 MB a second, and a round trip under load took 50 to 100 ms. So a learner went about as fast as the log's end ran away from it.
+A batch was limited to 256 KB, but also to **4 MB of the shared log**. For one partition of 225 that is 18 KB. A node of that fleet logs an estimated 40 to 50 MB a second, and a round trip under load took 50 to 100 ms. So a learner went about as fast as the log's end ran away from it.
 This comes from reading and arithmetic. The fleet's logs do not show a catch-up's position.
 
 ## The limit
@@ -45,3 +45,5 @@ Now a primary never replays at leisure, and a stretch begins with the readers th
 ## What stands in the way
 
 One round trip covers at most 24 MB, so at 50 MB a second a peer that takes 0.5 s to answer never catches up. And a crowd rests down to one and a half times the log's pace while writes take over 40 ms, which on that fleet is always.
+
+That fleet's logs also held only 0.85 to 2.4 GB, a twelfth of the free disk. So learners that were late fell off their end: the seven nodes that we looked at took up to 25 copies or differences each in a run. How much of the wait was due to that, we do not know.

@@ -63,3 +63,27 @@ That is one run each, on five cores of a busy machine. It is still 5 us for each
 
 - That takeovers should be decided and taken before drops, as the longer job. Both have calls of every age.
 - That a busy partition's commit of its whole backlog was what held takeovers up. Stretches alone made it worse.
+
+## Turns that are long for other reasons
+
+A turn's share grew by eight calls, which suits turns of a millisecond. On a core that its host keeps taking away, a turn takes 15 to 25 ms. In three traces of a zone's loss, one survivor then served a third to three fifths of its usual calls for half a second, while it was sent half as many more. In the one that counted turns, its backlog lasted 989 ms and 55 turns.
+
+These are emulated: six nodes with turns of about 7 ms lose a zone. Each pair is from one build.
+
+| Rule | Longest wait, ms: without it | With it |
+|---|---|---|
+| Each turn also does as many calls as were newly made | 451; 479 | 506; 525 |
+| Turns double once the oldest work is 20 ms older than at the beginning | 461 | 545 |
+| 50 ms | 461 | 523 |
+| **100 ms** | 491 | 488 |
+
+So we were wrong to think that the short turns were simply too short. They keep younger calls out of the worker's queue, and should give way only when the queue is clearly losing.
+
+On nine real nodes under noise, alternately, on a machine so busy that the same rate was 55 to 71% of the peak. Answers were not checked:
+
+| | The slow survivor's backlog lasted, ms | The longest wait, ms |
+|---|---|---|
+| Without | 728; 246 | 951 at 55%; 347 at 59%; at 71% the cluster was seconds behind before the fault |
+| With | 377; 319; 628 | 954 at 61%; 688 at 56%; 1,491 at 65% |
+
+**Those runs do not show a shorter longest wait.** In the first with it, the calls of the outage took 600 ms, and the 954 came 0.7 s later, because that node had been given more primaries than it could carry. The rule stays since it only lifts a limit of our own making.
