@@ -72,7 +72,7 @@ class DenseFailoverTest {
         """
         fleet = { nodes = 3, racks = 3, partitions = %d }
         workload = { users = 100_000, zipf = 0.8, clients = 4, rate = 60_000, preload = 0, warmup = "300ms", duration = "800ms" }
-        settings = { cpu_role = "8us" }
+        settings = { cpu_role = "8us", streams = 0 }
         fault = [{ at = "0s", do = "%s", target = "node:2" }]
         expect = { longest_write_wait_ms = %d }
         """
