@@ -397,3 +397,8 @@ These ran on the same machines, with 574fdf1cb. The first four shared their data
 | The hosts took at the peak, % | 4.8; 6.8 | 5.5 | 3.1 | 2.8 | 9.3 |
 
 The thread's 4% is about what the hosts took less in its run. The loads' loops ran for under half of their time, so they were not the limit.
+
+## The slice again
+
+The question: with a rack that catches up sooner, a slow member kept as a second copy, fewer packets and a calmer controller, do the same 18 nodes lose a rack and a zone within 2 s at 80% of their peak, and no worse than release 0.6 on the same machines?
+The emulator says so, but it had shown neither the 28 s nor the wrong change of leader.
