@@ -402,3 +402,27 @@ The thread's 4% is about what the hosts took less in its run. The loads' loops r
 
 The question: with a rack that catches up sooner, a slow member kept as a second copy, fewer packets and a calmer controller, do the same 18 nodes lose a rack and a zone within 2 s at 80% of their peak, and no worse than release 0.6 on the same machines?
 The emulator says so, but it had shown neither the 28 s nor the wrong change of leader.
+
+### The answer
+
+**Nearly: 2.2 s where release 0.6 waited 8.9, and it carries a quarter more.** These are other machines than above, with the same method. dfe3e3214 ran first. All 810 million requests passed the check, and the runs took 41 core-hours.
+
+| Longest write wait, s | Release 0.6 | dfe3e3214 |
+|---|---|---|
+| Thousands of writes/s carried, of 1,125 offered | 884 | 1,111, with none refused |
+| **At 750,000 writes/s:** p50 / p99 in ms with no fault (the bare path's p99) | 82 / 410 (34) | 47 / 131 (25) |
+| No fault; a rack killed | 1.8; 1.8 | 0.4; 1.0 |
+| A zone and the leader cut off; their return | 8.9; 1.1 | 2.2; 1.1 |
+| Thousands of writes/s carried without the zone | 580 | 749 |
+| Calls refused in that round | 13% | 0.7% |
+| Reconfigurations a second with no fault | 0 | 14 |
+| **At 562,000:** no fault; a rack killed | | 0.9; 0.3 |
+| A zone cut off; its return | | 1.4; 1.3 |
+| The hosts took of the median load's machine, % | 2.0 to 6.5 | 0.9 to 4.0 |
+
+The rate of 750,000 was chosen as 80% of the earlier peak. It is 85% of the release's, and at most 68% of this build's, whose peak was not reached. So the wait at 80% of its own peak is not known.
+
+## The whole fleet with streams by default
+
+The question: with no setting at all, do 48 nodes carry 1.5 million writes/s for 60 million users in 300,000 partitions, and how long do writes wait as a rack and a zone leave and return?
+The slice had 225 replicas and 28 clients for each node, where these have 18,750 and 64, and slices have promised too much five times.
