@@ -12,8 +12,8 @@ public interface Connection {
   long RETRANSMISSION_NANOS = 200_000_000L;
 
   /**
-   * No packet between two machines holds more. A path may lose jumbo frames without a word, and no
-   * greeting is long enough to show that.
+   * No packet between two machines holds more, unless the real runtime has just seen a longer one
+   * pass. A path may lose jumbo frames without a word, and no greeting is long enough to show that.
    */
   int LARGEST_SEGMENT_BYTES = 2000;
 

@@ -27,8 +27,6 @@ public final class PacingTicks {
   private boolean leftUnread;
   private boolean isOnBeat;
   private long beatNanos;
-  private Runnable fetch = () -> {};
-  private volatile boolean fetches;
 
   void follow(Pacing chosen) {
     pacing = chosen;
@@ -41,16 +39,6 @@ public final class PacingTicks {
   /** Whether small frames are to wait for {@link #hold}. */
   public boolean holdsSends() {
     return isPacing() || isOnBeat;
-  }
-
-  /** Has each sending begin with this, which gets what another thread has left to send. */
-  public void fetchWith(Runnable task) {
-    fetch = task;
-  }
-
-  /** For that thread. If this holds after it has left something, that will be fetched. */
-  public boolean fetches() {
-    return fetches;
   }
 
   public void onPeerRead(Pacing.Peer peer) {
@@ -82,10 +70,6 @@ public final class PacingTicks {
   /** Called between turns. Sends what is due, and says how long to leave the sockets unread. */
   long restNanos(long nowNanos, boolean gathers) {
     gapNanos = pacing.gapNanos(nowNanos);
-    if (fetches != isPacing()) {
-      fetches = isPacing();
-      fetch.run();
-    }
     isOnBeat = gathers && !isPacing();
     boolean readAgain = leftUnread;
     leftUnread = false;
@@ -109,10 +93,6 @@ public final class PacingTicks {
     return readAgain ? 0 : Math.min(readAtNanos, sendAtNanos) - nowNanos;
   }
 
-  long untilSendNanos(long nowNanos) {
-    return isPacing() ? sendAtNanos - nowNanos : Long.MAX_VALUE;
-  }
-
   boolean isOnBeat() {
     return isOnBeat;
   }
@@ -127,9 +107,6 @@ public final class PacingTicks {
   }
 
   private void sendHeld(boolean maySkip) {
-    if (fetches) {
-      fetch.run();
-    }
     sendings++;
     isCrowded = maySkip && heldSends.size() >= CROWD;
     for (int left = heldSends.size(); left > 0; left--) {

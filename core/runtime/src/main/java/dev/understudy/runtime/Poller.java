@@ -16,7 +16,6 @@ import io.netty.util.concurrent.ThreadAwareExecutor;
 import java.util.IdentityHashMap;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -64,10 +63,6 @@ public final class Poller implements IoHandler {
 
   private boolean lent;
 
-  private final AtomicInteger readHolds = new AtomicInteger();
-  private volatile @Nullable Thread awaitingRelease;
-  private @Nullable Runnable beforeRead;
-
   Poller(ThreadAwareExecutor loop, PacingTicks ticks) {
     this.ticks = ticks;
     epoll = EpollIoHandler.newFactory().newHandler(loop);
@@ -80,22 +75,6 @@ public final class Poller implements IoHandler {
 
   void giveBack() {
     unattended.release();
-  }
-
-  /** Leaves the sockets alone until {@link #releaseReads}. Tasks and timers go on. */
-  public void holdReads() {
-    readHolds.incrementAndGet();
-  }
-
-  /** From any thread. */
-  public void releaseReads() {
-    readHolds.decrementAndGet();
-    LockSupport.unpark(awaitingRelease);
-  }
-
-  /** Runs one task when the sockets are next looked at. It is not for a loop that gathers. */
-  public void beforeNextRead(Runnable task) {
-    beforeRead = task;
   }
 
   /** Asks the reader first whenever the channel has bytes. If it says false, Netty reads them. */
@@ -113,16 +92,7 @@ public final class Poller implements IoHandler {
     } else if (restNanos > 0) {
       rest(context, restNanos);
       return 0;
-    } else if (readHolds.get() > 0) {
-      awaitRelease(context, now);
-      return 0;
-    }
-    Runnable due = beforeRead;
-    if (due != null) {
-      beforeRead = null;
-      due.run();
-    }
-    if (ticks.isPacing()) {
+    } else if (ticks.isPacing()) {
       return epoll.run(NO_WAIT);
     }
     if (context.canBlock()) {
@@ -162,15 +132,6 @@ public final class Poller implements IoHandler {
       busy.start(System.nanoTime());
     }
     resting = null;
-  }
-
-  private void awaitRelease(IoHandlerContext context, long nowNanos) {
-    ticks.onLeftUnread();
-    awaitingRelease = Thread.currentThread();
-    if (readHolds.get() > 0) {
-      rest(context, ticks.untilSendNanos(nowNanos));
-    }
-    awaitingRelease = null;
   }
 
   private void takeBack() {

@@ -17,9 +17,7 @@ import dev.understudy.runtime.disk.ReadThreads;
 import dev.understudy.runtime.disk.Storage;
 import dev.understudy.runtime.net.NettyNetwork;
 import dev.understudy.runtime.net.Ports;
-import dev.understudy.runtime.net.SocketThread;
 import dev.understudy.runtime.obituary.ObituaryProcess;
-import dev.understudy.runtime.obituary.UdpObituaries;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -48,12 +46,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
 
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   final Loop loop;
-
-  /** Where the sockets are. It is the loop itself, unless they have a thread of their own. */
-  final Loop sockets;
-
-  private final NettyNetwork netty;
-  private final Network network;
+  private final NettyNetwork network;
   private final @Nullable DataDirectory directory;
   private final @Nullable LaneDisk disk;
   private final MappedMemory bootMemory;
@@ -68,9 +61,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
       RuntimeOptions options, @Nullable DataDirectory directory, UnaryOperator<Storage> wrapper) {
     this.directory = directory;
     loop = new Loop(options.name(), options.onFatal());
-    sockets = options.hasSocketThread() ? new Loop(options.name() + "-net", loop::fail) : loop;
-    netty = new NettyNetwork(sockets, options, new UdpObituaries(loop, options));
-    network = options.hasSocketThread() ? new SocketThread(loop, netty) : netty;
+    network = new NettyNetwork(loop, options);
     disk = directory == null ? null : new LaneDisk(loop, wrapper.apply(directory));
     bootMemory = openBootMemory(options);
     name = options.name();
@@ -154,7 +145,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
 
   /** Has the companion send this loop's obituaries. It must come before their first use. */
   public void setCompanion(ObituaryProcess obituaryProcess) {
-    netty.obituaries.obituaryProcess = obituaryProcess;
+    network.obituaries.obituaryProcess = obituaryProcess;
   }
 
   /** Runs a task on the loop. Safe from any thread; a stopped loop drops it. */
@@ -175,7 +166,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   }
 
   void pace(Pacing pacing) {
-    sockets.execute(() -> sockets.ticks.follow(pacing));
+    execute(() -> loop.ticks.follow(pacing));
   }
 
   /** Polls for this long after sending anything, since waking a thread takes tens of µs. */
@@ -336,14 +327,11 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   @Override
   public void close() {
     loop.close();
-    if (!sockets.equals(loop)) {
-      sockets.close();
-    }
     workers.forEach(Worker::shutdown);
     bulkWorker.shutdown();
     readThreads.shutdown();
     watcher.shutdownNow();
-    netty.close();
+    network.close();
     bootMemory.close();
     if (disk != null) {
       disk.close();

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param directory the loop's files; null if it has none
  * @param onFatal hears of an exception that escaped a callback, or of {@link Environment#halt}. No
  *     callback runs afterwards.
- * @param hasSocketThread whether sockets and TLS run on a thread beside the loop
  */
 public record RuntimeOptions(
     String name,
@@ -21,19 +20,8 @@ public record RuntimeOptions(
     @Nullable Path directory,
     Security security,
     int maxConnections,
-    Consumer<Throwable> onFatal,
-    boolean hasSocketThread) {
+    Consumer<Throwable> onFatal) {
   public static final int DEFAULT_MAX_CONNECTIONS = 10_000;
-
-  public RuntimeOptions(
-      String name,
-      @Nullable Address listen,
-      @Nullable Path directory,
-      Security security,
-      int maxConnections,
-      Consumer<Throwable> onFatal) {
-    this(name, listen, directory, security, maxConnections, onFatal, false);
-  }
 
   /** A loop that only dials. It may live in someone else's process, so it does not end that. */
   public static RuntimeOptions client(String name, Security security, Consumer<Throwable> onFatal) {
@@ -48,10 +36,6 @@ public record RuntimeOptions(
   }
 
   public RuntimeOptions withMaxConnections(int limit) {
-    return new RuntimeOptions(name, listen, directory, security, limit, onFatal, hasSocketThread);
-  }
-
-  public RuntimeOptions withSocketThread(boolean wanted) {
-    return new RuntimeOptions(name, listen, directory, security, maxConnections, onFatal, wanted);
+    return new RuntimeOptions(name, listen, directory, security, limit, onFatal);
   }
 }

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -28,16 +27,6 @@ public final class Loops implements AutoCloseable {
 
   final BlockingQueue<Throwable> fatal = new LinkedBlockingQueue<>();
   private final List<RealEnvironment> started = new ArrayList<>();
-
-  private final boolean hasSocketThread;
-
-  Loops() {
-    this(false);
-  }
-
-  Loops(boolean hasSocketThread) {
-    this.hasSocketThread = hasSocketThread;
-  }
 
   /** Collects what one connection hears. */
   static final class Heard implements Receiver {
@@ -56,8 +45,7 @@ public final class Loops implements AutoCloseable {
   }
 
   RuntimeOptions options(@Nullable Address listen, @Nullable Path directory, Security security) {
-    return new RuntimeOptions("test", listen, directory, security, 1000, fatal::add)
-        .withSocketThread(hasSocketThread);
+    return new RuntimeOptions("test", listen, directory, security, 1000, fatal::add);
   }
 
   RealEnvironment start(RuntimeOptions options) {
@@ -85,9 +73,6 @@ public final class Loops implements AutoCloseable {
         .join();
     // A bind or a close that the task asked for takes one more turn.
     env.call(() -> true).join();
-    for (int turn = 0; turn < 2; turn++) {
-      CompletableFuture.runAsync(() -> {}, env.sockets::execute).join();
-    }
   }
 
   /** Listens, and collects the connections that come. */

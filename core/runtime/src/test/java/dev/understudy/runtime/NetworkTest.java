@@ -38,20 +38,13 @@ import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@ParameterizedClass(name = "socket thread: {0}")
-@ValueSource(booleans = {false, true})
 class NetworkTest {
-  @AutoClose private final Loops loops;
+  @AutoClose private final Loops loops = new Loops();
   private final Address address = Loops.freeAddress();
   private final Heard heard = new Heard();
-
-  NetworkTest(boolean hasSocketThread) {
-    loops = new Loops(hasSocketThread);
-  }
 
   private Connection dial(RealEnvironment client, Address to, Receiver receiver, byte[]... frames) {
     return client
@@ -241,7 +234,7 @@ class NetworkTest {
         });
     CompletableFuture<Void> busy = new CompletableFuture<>();
     CompletableFuture<Void> dialed = new CompletableFuture<>();
-    server.sockets.execute(
+    server.execute(
         () -> {
           busy.complete(null);
           dialed.join();

@@ -17,8 +17,6 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class PacingTest {
   private static final long MILLISECOND = 1_000_000;
@@ -104,16 +102,13 @@ class PacingTest {
     return written;
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aPacedLoopKeepsHeldAndLargeFramesInOrder(boolean hasSocketThread) throws Exception {
+  @Test
+  void aPacedLoopKeepsHeldAndLargeFramesInOrder() throws Exception {
     nowNanos = System.nanoTime();
     // This clock is then five seconds ahead, so the gap stays for that long.
     gapAfter(16, 5);
     Address address = Loops.freeAddress();
-    RealEnvironment server =
-        loops.start(
-            loops.options(address, null, Security.LOOPBACK).withSocketThread(hasSocketThread));
+    RealEnvironment server = loops.start(address);
     server.pace(pacing);
     on(server, () -> Loops.echo(server));
     RealEnvironment client = loops.start((Address) null);

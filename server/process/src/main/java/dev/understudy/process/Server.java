@@ -134,8 +134,7 @@ public final class Server implements Endpoints.Roles {
       Address listen = options.listening(options.address(loop).port());
       host(
           RuntimeOptions.server(loopName, listen, directory, security)
-              .withMaxConnections(maxConnections)
-              .withSocketThread(isNode && Boolean.getBoolean("understudy.socketThread")),
+              .withMaxConnections(maxConnections),
           loop,
           starter);
       List<Hosted> started = List.copyOf(hosted);

@@ -67,10 +67,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
 
   private @Nullable ByteBuf unread;
   private Identity identity = Identity.any(Rights.CLIENT);
-
-  /** The loop of a {@link SocketThread} reads it, and then the channel, to ask the kernel. */
-  private volatile boolean ready;
-
+  private boolean ready;
   private boolean reading = true;
   private boolean queued;
   private boolean heard;
@@ -133,7 +130,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
 
   @Override
   public void send(byte[] frame, int length) {
-    requireFits(length);
+    if (length > Network.MAX_FRAME_BYTES) {
+      throw new IllegalArgumentException("a frame of " + length + " bytes is too long");
+    }
     if (closed || ending != null) {
       return;
     }
@@ -155,12 +154,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
       if (sizes.isRationed() && backlogBytes() > 0) {
         network.unsent.onQueued(this, length);
       }
-    }
-  }
-
-  static void requireFits(int length) {
-    if (length > Network.MAX_FRAME_BYTES) {
-      throw new IllegalArgumentException("a frame of " + length + " bytes is too long");
     }
   }
 

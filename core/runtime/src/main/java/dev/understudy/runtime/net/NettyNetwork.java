@@ -61,11 +61,11 @@ public final class NettyNetwork implements Network {
   private final HostNames names = new HostNames(InetAddress::getByName, System::nanoTime);
   private final Throttle warnings = Throttle.ofWarnings();
 
-  public NettyNetwork(Loop loop, RuntimeOptions options, UdpObituaries obituaries) {
+  public NettyNetwork(Loop loop, RuntimeOptions options) {
     this.loop = loop;
     this.options = options;
     budget = new ReadBudget(loop);
-    this.obituaries = obituaries;
+    obituaries = new UdpObituaries(loop, options);
   }
 
   @Override

@@ -3,7 +3,6 @@ package dev.understudy.runtime.net;
 import dev.understudy.env.Network;
 import dev.understudy.runtime.Loop;
 import java.util.ArrayDeque;
-import java.util.concurrent.Executor;
 
 /**
  * Bounds what one turn reads from clients, however many there are, so that a flood of them leaves
@@ -21,7 +20,6 @@ final class ReadBudget {
   private final Loop loop;
   private final Runnable endTurn = this::endTurn;
   private final ArrayDeque<NettyConnection> waiting = new ArrayDeque<>();
-  private Executor turnEnds;
   private byte[] scratch = new byte[0];
   private int hungry;
   private int crowd = 1;
@@ -39,7 +37,6 @@ final class ReadBudget {
 
   ReadBudget(Loop loop) {
     this.loop = loop;
-    turnEnds = loop::atEndOfTurn;
   }
 
   /** How much the next client may read: an even share, judged by the last turn's crowd. */
@@ -80,11 +77,6 @@ final class ReadBudget {
     postponedBytes += bytes;
   }
 
-  /** For a {@link SocketThread}, whose turn lasts until the loop has dealt with what it read. */
-  void endTurnsWith(Executor ending) {
-    turnEnds = ending;
-  }
-
   /** See {@link Network#LONG_TURN_NANOS}. */
   boolean isTurnLong() {
     return System.nanoTime() - turnStartNanos >= Network.LONG_TURN_NANOS;
@@ -94,7 +86,7 @@ final class ReadBudget {
     if (!endDue) {
       endDue = true;
       turnStartNanos = System.nanoTime();
-      turnEnds.execute(endTurn);
+      loop.atEndOfTurn(endTurn);
     }
   }
 

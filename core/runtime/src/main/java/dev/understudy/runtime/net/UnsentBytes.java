@@ -17,7 +17,7 @@ final class UnsentBytes {
   static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(MAX_BYTES, MAX_BYTES);
 
   /** One record of TLS. More has nothing to gain from waiting. */
-  static final int MAX_HELD_BYTES = 16 << 10;
+  private static final int MAX_HELD_BYTES = 16 << 10;
 
   private final Loop loop;
   private final Runnable onTick = this::onTick;
@@ -31,12 +31,12 @@ final class UnsentBytes {
   boolean isClient;
 
   /** Null until the other side is reached and, under TLS, identified. */
-  private volatile @Nullable Channel socket;
+  private @Nullable Channel socket;
 
   /** Bytes that Netty cannot be given yet: there is no socket, or their turn was borrowed. */
   private @Nullable ByteBuf early;
 
-  private volatile int earlyBytes;
+  private boolean nettyMayHold;
 
   UnsentBytes(Loop loop) {
     this.loop = loop;
@@ -99,7 +99,7 @@ final class UnsentBytes {
         loop.execute(this::writeEarly);
       }
     }
-    earlyBytes = early.writeBytes(bytes).readableBytes();
+    early.writeBytes(bytes);
     bytes.release();
   }
 
@@ -109,22 +109,21 @@ final class UnsentBytes {
     if (waiting != null && socket != null && socket.isActive()) {
       write(socket, waiting);
     }
-    earlyBytes = 0;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // A failure goes to exceptionCaught.
   private void write(Channel to, ByteBuf bytes) {
+    nettyMayHold = true;
     to.writeAndFlush(bytes, to.voidPromise());
   }
 
-  /** Any thread may ask. */
   long bytes() {
-    int waiting = earlyBytes;
-    Channel to = socket;
-    if (to == null) {
-      return waiting;
+    long earlyBytes = early == null ? 0 : early.readableBytes();
+    if (!nettyMayHold || socket == null) {
+      return earlyBytes;
     }
-    long roomBytes = to.bytesBeforeUnwritable();
-    return waiting + (to.isActive() ? MAX_BYTES + 1 - roomBytes : 0);
+    long held = socket.isActive() ? MAX_BYTES + 1 - socket.bytesBeforeUnwritable() : 0;
+    nettyMayHold = held > 0;
+    return earlyBytes + held;
   }
 }

@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Loopback loses nothing, so checks/bugs/fleet/path-drops-jumbo-frames has the rest. */
 @Timeout(60)
@@ -80,9 +80,9 @@ class JumboTrialTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
-  void framesFollowATrialOnItsOwnConnection(
-      boolean usesTls, boolean hasSocketThread, @TempDir Path scratch) throws Exception {
+  @ValueSource(booleans = {false, true})
+  void framesFollowATrialOnItsOwnConnection(boolean usesTls, @TempDir Path scratch)
+      throws Exception {
     Security security = Security.LOOPBACK;
     if (usesTls) {
       Keys.generate(scratch.resolve("keys"), List.of(), Duration.ofDays(1));
@@ -90,8 +90,7 @@ class JumboTrialTest {
     }
     listener.close();
     var options =
-        new RuntimeOptions(
-            "listener", address, null, security, 1, heard::completeExceptionally, hasSocketThread);
+        new RuntimeOptions("listener", address, null, security, 1, heard::completeExceptionally);
     try (RealEnvironment server = RealEnvironment.start(options);
         RealEnvironment client = startDialler(security)) {
       AtomicInteger accepted = new AtomicInteger();
