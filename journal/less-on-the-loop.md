@@ -23,7 +23,7 @@ No method of ours takes over 1.1% of a node by itself. On a fleet of 18 nodes th
 ## The limit
 
 A bare prototype does a write's whole work on a node in 2.2 to 2.9 µs ([the roofline](cost-of-a-write.md#the-roofline)). Here the loop alone takes 3.5 to 7, of which a quarter is the kernel's.
-With a loop that cost nothing, the other threads' 55 to 63% would fill two cores at about twice the rate. So no change to the loop alone could reach the first aim.
+The first aim leaves two cores 9 µs for a write if they never idle, and 8 if they idle as they do. With streams a node takes 11.4, so the loop would have to lose half to three quarters of its time.
 
 ## Method
 
