@@ -20,6 +20,8 @@ A restore or a forced switch must open whatever it brings. Each primary then che
 
 My first version did so on every node, and four stories failed: a time that `save` notes anew, or a table in another order within a text, looks just like a loss, and release 0.7 promises that such states can be read. So `--skip-state-check` still answers those reads. It was also the way to save the check's time, which would have kept the bug in every `cluster restart`. That use is now `--states-passed`.
 
+A tester then found that it dropped reads in a sound upgrade (`leads/old-node-drops-reads-of-a-new-field`): an old node cannot save a state that has a later version's field. It now reads such a state unchecked, as release 0.7 did.
+
 In such a cluster a read of a state under 2 KiB costs two checksums more, twice, and one of a state that is not among the worker's half million fingerprints a `load` and a `save`. That is counted, not timed.
 
 **Tests.** `NewNodeCheckTest`, `CheckServiceTest.whatOpensUncheckedRaisesAnAlarm` and `leads/new-node-with-a-lossy-load-answers-wrongly`.

@@ -13,6 +13,7 @@ import dev.understudy.service.BoundService;
 import dev.understudy.service.NamedService;
 import dev.understudy.service.Services;
 import java.time.Duration;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -59,6 +60,60 @@ class NewNodeCheckTest {
     @Override
     public void load(Long saved) {
       sum = Math.min(saved, 100);
+    }
+  }
+
+  static final class Plain implements Bank, KeyState<Plain.State> {
+    private State state = new State(0);
+
+    record State(long sum) {}
+
+    @Override
+    public long add(String user, int amount) {
+      state = new State(state.sum + amount);
+      return state.sum;
+    }
+
+    @Override
+    public long sum(String user) {
+      return state.sum;
+    }
+
+    @Override
+    public State save() {
+      return state;
+    }
+
+    @Override
+    public void load(State saved) {
+      state = saved;
+    }
+  }
+
+  static final class Extended implements Bank, KeyState<Extended.State> {
+    private State state = new State(0, Optional.empty());
+
+    record State(long sum, Optional<Integer> last) {}
+
+    @Override
+    public long add(String user, int amount) {
+      state = new State(state.sum + amount, Optional.of(amount));
+      return state.sum;
+    }
+
+    @Override
+    public long sum(String user) {
+      return state.sum;
+    }
+
+    @Override
+    public State save() {
+      return state;
+    }
+
+    @Override
+    public void load(State saved) {
+      state = saved;
     }
   }
 
@@ -133,6 +188,23 @@ class NewNodeCheckTest {
 
       assertTrue(
           answer.equals("500") || answer.contains("lose stored values"), "it read " + answer);
+    }
+  }
+
+  @Test
+  void anEarlierVersionStillReadsAStateWithANewField() {
+    BoundService plain = Services.bind(Plain.class);
+    try (HeapRig rig = HeapRig.onAllDisks(plain)) {
+      rig.startCheck = StartCheck.Policy.CHECK;
+      rig.restartAll(new NamedService(plain, 1));
+      rig.restart(0, new NamedService(Services.bind(Extended.class), 2));
+      rig.restart(1, new NamedService(Services.bind(Extended.class), 2));
+      rig.restart(2, new NamedService(plain, 1));
+      assertEquals(500L, rig.call("add", "ann", 500));
+      rig.nodes.get(0).kill();
+      rig.nodes.get(1).kill();
+
+      assertEquals(500L, rig.call("sum", "ann"));
     }
   }
 }

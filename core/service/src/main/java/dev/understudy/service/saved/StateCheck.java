@@ -59,6 +59,11 @@ public final class StateCheck {
         .formatted(lost == null ? differing : StateDifference.nameOf(lost), waiver);
   }
 
+  /** Whether a later version has given it a field, so that this one can load but not save it. */
+  public boolean hasLaterFields(byte[] stored) {
+    return codec != null && codec.hasLaterFields(stored);
+  }
+
   /** Whether that lacks or changes a stored value, beyond what is waived. */
   public boolean loses(byte[] stored, byte[] result) {
     return codec != null && !waivesAll() && loss.pathIn(codec.shape(), stored, result) != null;

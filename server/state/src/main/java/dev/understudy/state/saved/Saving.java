@@ -93,7 +93,7 @@ public final class Saving {
 
   /**
    * The same, but a read is dropped only for a loss. New values or a new order leave its answer
-   * right, so it returns false for those.
+   * right, as does a later version's field, so it returns false for those.
    */
   static boolean isStoredKept(byte[] stored, StateMachine fresh, boolean isRead) {
     StateCheck check = fresh.check();
@@ -103,6 +103,9 @@ public final class Saving {
     byte[] result;
     String objection;
     try {
+      if (isRead && check.hasLaterFields(stored)) {
+        return false;
+      }
       fresh.loadState(stored);
       result = fresh.saveState();
       objection = check.objectionToChange(stored, result);
