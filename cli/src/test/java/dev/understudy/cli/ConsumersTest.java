@@ -37,6 +37,7 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.logging.Logger;
@@ -187,6 +188,33 @@ class ConsumersTest {
           List.of("SEVERE a consumer has ended, since there is no consumer group 'pushes'"),
           logged);
       assertEquals(List.of(), List.copyOf(handled));
+    }
+  }
+
+  @Test
+  void whatWaitsBehindASlowHandlerIsNotHandledAfterItsErasure() throws Exception {
+    start("Impl", Run.compile(scratch, SOURCE));
+    BlockingQueue<String> handled = new LinkedBlockingQueue<>();
+    CountDownLatch erased = new CountDownLatch(1);
+    try (Cluster cluster = Cluster.connect(address)) {
+      Room room = cluster.service(Room.class).blocking();
+      Stream.of("slow", "secret").forEach(text -> room.post("ann", text));
+      var unused =
+          cluster
+              .events(Posted.class)
+              .consume(
+                  "pushes",
+                  4,
+                  event -> {
+                    handled.add(event.value().text());
+                    erased.await();
+                  });
+      assertEquals("slow", handled.take());
+      Run.start(scratch, "erase", "--cluster", address, "ann", "--yes").exits(0);
+      erased.countDown();
+      room.post("ann", "afresh");
+
+      assertEquals("afresh", handled.take());
     }
   }
 

@@ -177,7 +177,7 @@ public final class GroupConsumer implements AutoCloseable {
   }
 
   private void onRunEnded(Done last) {
-    if (last.failure != null) {
+    if (!last.wasHandled) {
       reader.reject(last.event, last.failure);
     }
     heldEvents -= last.endsRunOf.size();
@@ -258,7 +258,10 @@ public final class GroupConsumer implements AutoCloseable {
     private void handle(List<Item<E>> run) {
       for (int i = 0; i < run.size(); i++) {
         Item<E> item = run.get(i);
-        boolean runs = !isStopping;
+        // A suspect has waited for the other handlers, and would have to again.
+        boolean isFresh =
+            item.taken.isSuspect || !item.taken.isStale(cluster.environment().nanos());
+        boolean runs = !isStopping && isFresh;
         String failure = runs ? failureOf(() -> call(item)) : null;
         boolean wasHandled = runs && failure == null;
         boolean isLast = !wasHandled || i == run.size() - 1;

@@ -236,6 +236,25 @@ class ConsumerGroupsTest {
   }
 
   @Test
+  void aSlowReaderGetsTheEventsOfANodeThatAnswersLast() {
+    begin(Herald.Lasting.class, 3, GroupSettings.DEFAULTS);
+    rig.nodes.get(rig.primary()).degradeNetwork(0, Duration.ofMillis(20));
+    GroupReader reader = newReader(Kind.POLLER);
+    rig.run(1);
+    List<Taken> all = new ArrayList<>();
+    for (int turn = 0; turn < 6; turn++) {
+      tellEach(20, "hello");
+      rig.run(1);
+      List<Taken> batch = takeOnce(reader);
+      acknowledge(batch);
+      all.addAll(batch);
+    }
+
+    assertEquals(20, all.stream().map(each -> each.event.key()).distinct().count(), "keys");
+    assertEquals(all.size(), all.stream().map(each -> each.id).distinct().count(), "events");
+  }
+
+  @Test
   void aFailureGivesBackItsKeyThoughAnotherConsumerHasAcknowledgedTheEvent() {
     begin(Herald.Lasting.class, 1, GroupSettings.DEFAULTS);
     Stream.of("one", "two").forEach(text -> rig.call("tell", "ann", text, 1));

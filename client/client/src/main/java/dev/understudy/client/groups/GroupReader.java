@@ -28,6 +28,9 @@ public final class GroupReader {
   /** So long the nodes that have answered wait for one that has not. */
   private static final long ROUND_NANOS = 20_000_000;
 
+  /** So long it waits for a node that was passed over. A silent one's link ends by then. */
+  private static final long LONE_ROUND_NANOS = 3_000_000_000L;
+
   /** Each may answer with half a megabyte. */
   private static final int MOST_ASKED = 32;
 
@@ -55,6 +58,9 @@ public final class GroupReader {
 
   /** The nodes that owe an answer in this round. */
   private final Set<GroupLink> asked = new LinkedHashSet<>();
+
+  /** Their events went stale here. One that always answers last would never get into a batch. */
+  private final Set<GroupLink> passedOver = new LinkedHashSet<>(0);
 
   private final ArrayDeque<Taken> held = new ArrayDeque<>();
   private final Map<GroupLink, List<Loss>> losses = new LinkedHashMap<>();
@@ -91,6 +97,11 @@ public final class GroupReader {
       attempt = delivery.attempt();
       isSuspect = goesAlone() && delivery.lostConsumer();
       this.link = link;
+    }
+
+    /** Whether its key may have been erased since it came, with an answer. */
+    public boolean isStale(long nowNanos) {
+      return nowNanos - cameNanos > STALE_NANOS;
     }
 
     private boolean goesAlone() {
@@ -196,11 +207,13 @@ public final class GroupReader {
   }
 
   /**
-   * Gives back an event that has failed, and all later ones of its key in its batch. Each goes back
-   * by its own id, since the first may be done by now, or have come from another source.
+   * Gives back an event, and all later ones of its key in its batch. Each goes back by its own id,
+   * since the first may be done by now, or have come from another source.
+   *
+   * @param failure null if it has not been tried
    */
-  public void reject(Taken event, String failure) {
-    giveBack(event, SetAsideEvent.shorten(failure));
+  public void reject(Taken event, @Nullable String failure) {
+    giveBack(event, failure == null ? null : SetAsideEvent.shorten(failure));
     for (Taken next = event.later; next != null; next = next.later) {
       giveBack(next, null);
     }
@@ -301,6 +314,7 @@ public final class GroupReader {
   void onLost(GroupLink link) {
     ready.remove(link);
     asked.remove(link);
+    passedOver.remove(link);
     stepSoon();
   }
 
@@ -335,7 +349,9 @@ public final class GroupReader {
     } else if (!losses.isEmpty()) {
       wait = null;
       tellLosses(waiting.receiver);
-    } else if (!held.isEmpty() && all.env.nanos() - held.element().cameNanos > STALE_NANOS) {
+    } else if (!held.isEmpty() && held.element().isStale(all.env.nanos())) {
+      held.forEach(each -> passedOver.add(each.link));
+      passedOver.retainAll(all.links.values());
       isGivingBack = true;
       giveBackAll(
           List.of(),
@@ -356,9 +372,15 @@ public final class GroupReader {
     }
   }
 
-  /** Nodes that have more go to the end of the line when they answer. */
+  /**
+   * Nodes that have more go to the end of the line when they answer. One that was passed over gets
+   * a round of its own.
+   */
   private void ask(int most) {
-    List<GroupLink> nodes = ready.stream().limit(Math.min(most, MOST_ASKED)).toList();
+    GroupLink lone = passedOver.stream().filter(ready::contains).findFirst().orElse(null);
+    passedOver.remove(lone);
+    List<GroupLink> nodes =
+        lone == null ? ready.stream().limit(Math.min(most, MOST_ASKED)).toList() : List.of(lone);
     for (int i = 0; i < nodes.size(); i++) {
       ready.remove(nodes.get(i));
       nodes.get(i).send(new ConsumerMessage.Take(number, (most + i) / nodes.size()));
@@ -369,7 +391,7 @@ public final class GroupReader {
     }
     round =
         all.env.schedule(
-            ROUND_NANOS,
+            lone == null ? ROUND_NANOS : LONE_ROUND_NANOS,
             () -> {
               asked.clear();
               stepSoon();
