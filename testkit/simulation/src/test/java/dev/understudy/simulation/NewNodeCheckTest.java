@@ -90,14 +90,14 @@ class NewNodeCheckTest {
     }
   }
 
-  static final class Extended implements Bank, KeyState<Extended.State> {
-    private State state = new State(0, Optional.empty());
+  static final class Extended implements Bank, KeyState<Extended.Longer> {
+    private Longer state = new Longer(0, Optional.empty());
 
-    record State(long sum, Optional<Integer> last) {}
+    record Longer(long sum, Optional<Integer> last) {}
 
     @Override
     public long add(String user, int amount) {
-      state = new State(state.sum + amount, Optional.of(amount));
+      state = new Longer(state.sum + amount, Optional.of(amount));
       return state.sum;
     }
 
@@ -107,12 +107,12 @@ class NewNodeCheckTest {
     }
 
     @Override
-    public State save() {
+    public Longer save() {
       return state;
     }
 
     @Override
-    public void load(State saved) {
+    public void load(Longer saved) {
       state = saved;
     }
   }
