@@ -125,7 +125,7 @@ public final class ConsumerGroups {
     }
   }
 
-  private boolean isLed(PartitionGroups partition) {
+  boolean isLed(PartitionGroups partition) {
     return partitions.get(partition.term.partition()) == partition;
   }
 

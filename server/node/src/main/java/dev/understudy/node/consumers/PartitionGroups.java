@@ -106,14 +106,13 @@ final class PartitionGroups implements SystemWork {
       }
       all.onListingMoved(this);
     } else {
-      all.parts
-          .env()
-          .schedule(
-              PAUSE_NANOS,
-              () -> {
-                isListing = false;
-                listAgain();
-              });
+      term.retry(
+          PAUSE_NANOS,
+          () -> all.isLed(this),
+          () -> {
+            isListing = false;
+            listAgain();
+          });
     }
   }
 

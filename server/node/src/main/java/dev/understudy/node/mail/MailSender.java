@@ -328,7 +328,7 @@ final class MailSender implements OutboxTable.Watcher {
 
     private void onListed(Status status, byte[] result) {
       if (status != Status.OK || !isWanted()) {
-        office.env.schedule(PAUSE_NANOS, this::ask);
+        primaryTerm.retry(PAUSE_NANOS, this::isWanted, this::ask);
         return;
       }
       List<Backlog> found = ListBacklogs.RESULT.fromBytes(result);

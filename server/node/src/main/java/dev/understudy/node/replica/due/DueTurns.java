@@ -26,6 +26,8 @@ public final class DueTurns {
   /** One worker's slow calls must not keep the partitions of the others waiting. */
   private static final long LONGEST_REST_NANOS = 100_000_000;
 
+  final Retries retries;
+
   private final Environment env;
   private final ArrayDeque<Turn> waiting = new ArrayDeque<>();
 
@@ -38,6 +40,7 @@ public final class DueTurns {
 
   public DueTurns(Environment env) {
     this.env = env;
+    retries = new Retries(env);
     owedFromNanos = env.nanos();
   }
 

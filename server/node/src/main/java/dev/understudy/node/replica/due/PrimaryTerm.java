@@ -9,6 +9,7 @@ import dev.understudy.state.PartitionState;
 import dev.understudy.state.machine.SystemCommand;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** One term of a partition on its primary, as {@link SystemWork} may use it. */
 public final class PrimaryTerm {
@@ -103,7 +104,12 @@ public final class PrimaryTerm {
     led.node.dueTurns.add(this, work);
   }
 
-  /** The same for the rest of a turn, which goes ahead of those that have not begun. */
+  /** Repeats what was refused, after at least that pause, if it is then still wanted. */
+  public void retry(long pauseNanos, BooleanSupplier isWanted, Runnable work) {
+    led.node.dueTurns.retries.after(pauseNanos, isWanted, work);
+  }
+
+  /** As {@link #inTurn}, for the rest of a turn, which goes ahead of those that have not begun. */
   void resumeTurn(Runnable work) {
     led.node.dueTurns.addFirst(this, work);
   }
