@@ -54,9 +54,11 @@ Two more were tried on a zone's loss beside a node that loses half of its time i
 
 **Primaries stay uneven, and return late.** Choosing successors by count in place of [what each has carried](one-rule-for-slow-machines.md#what-changed) made the worst second at the loss longer beside slow nodes: 1.7 to 2.5 s against 1.1 to 1.4. Later seconds were often better, and the whole run's longest wait was worse in four of six. Giving primaries to a node that still catches up changed no figure in six runs, since such a node is too busy to be given any. What did keep them away was the limit of 10% above. On 18 real machines, the node that led 211 primaries was the fastest, and answered in 100 ms.
 
-**The lease of 120 ms.** It costs reads, and not writes. Under the equal stops, 4.7% of reads waited before they ran at 60% of the peak, and 8.4% at 80%, for 26 to 35 ms in the mean. With 200 ms it was 0.3 and 0.9%. The writes' p99 was 214 and 327 ms against 212 and 323. It stays, since a longer lease delays takeovers. This was only emulated.
+**The lease of 120 ms.** It costs reads, and not writes. Under the equal stops, 4.7% of reads waited before they ran at 60% of the peak, and 8.4% at 80%, for 26 to 35 ms in the mean. With 200 ms it was 0.3 and 0.9%. The writes' p99 was 214 and 327 ms against 212 and 323. It stays, since a longer lease delays takeovers. Three real nodes at their peak, without stops, kept 0 to 0.1% of their reads waiting with 120 ms.
 
 ## On real machines
+
+`many-users.toml` ran once in full, on cores of its own on a busy host, with every answer checked. It made no reconfiguration in the measured 30 s, but moved 5 primaries and back before that. Three runs with a short preload and a warm-up of 12 to 15 s counted 790 to 1,836, and one with 225 partitions 4,714. Two of those took primaries back from their preload. In the other two, nodes lost their roles in the same seconds while the host was overloaded, which was not traced.
 
 18 nodes at 750,000 writes/s with no fault still made 14 reconfigurations a second, and no write waited over 360 ms. Nearly all were single primaries that evened out the counts after the flood before, from 124 to 107 on the fullest node. A zone's loss beside a node that was aside cost 2.1 s. An earlier run on noisier hosts had cost 6.0 s, so the two do not compare.
 
