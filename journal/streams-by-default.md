@@ -55,6 +55,7 @@ The build had other changes of the same day, so this is no measure of any below.
 | While a term began, each tick and commit visited every partition with a write. | None is visited until the stream has its earlier terms. Partitions that lag behind their stream are still visited each time. | 2,850 visits for 500 writes fell to under 750. Not timed. |
 | The pulses of consumer groups and watchers, and each report of lag, walked every partition in use. | They go by primaries and by bit sets. | They were 83% of a loop's samples with 100,000 led partitions, and are now about 2%. [The bug](bugs/a-feed-buries-a-crowded-cluster.md) has more. |
 | A feed read all partitions at once, at its start and after each fault. | 512 at a time for each node. | `watch --all --no-wait` ends in 10 s, where it timed out. |
+| A partition that a restore has closed refuses the listing of its outbox, and asked again ten times a second. | A loop repeats at most 5,000 such listings a second. | A restore of 300,000 took 129 s, and had not ended after about 260 s. One of 60,000 took 49 s in place of about 100. These are single runs on an overloaded machine. [The bug](bugs/closed-partitions-starve-a-restore.md) |
 
 For the feed's reads, three designs were built:
 
@@ -82,4 +83,4 @@ The heap changed together with the code, so their shares are not known. A node h
 - **A new primary must look into every partition that was ever written,** at 8,000 a second, to find its timers. [The options](resting-partitions.md#finding-the-partitions-that-have-something-to-do) are as they were. Each move by load begins that search again.
 - **The collector was not improved.** With 18,750 partitions at the peak its pauses take 5 to 6 ms, against 3.5 to 4.4 with 1,002 to 7,200 on another machine. [A memtable for each shard](tuning-streams.md#what-stands-in-the-way) is still the known cure. Waking 50,000 partitions makes pauses of 60 to 200 ms with a heap of 2 GB.
 - **A group that is behind everywhere** still has each partition visited for each report.
-- **Larger units.** A stream that is down to one copy waits for all its partitions to be copied. Seed 841008 with `--crowded` misses P4 that way on links that lose a tenth, and its twin without streams does not.
+- **Larger units.** A stream that is down to one copy waits for all its partitions to be copied. Seed 841008 with `--crowded` misses P4 that way on links that lose a tenth, and its twin without streams does not. Nor does it once a stream is as small as one of its partitions was. Two more seeds miss P4 with and without streams: 842203 on such links, and 843046 with syncs of 0.8 s. All three have two replicas, and wait for a copy.
