@@ -218,14 +218,14 @@ class Faults(Injector):
         self._damage([repaired], ["log-*"])
         time.sleep(1)
         self.cluster.await_whole()
-        # A stream would leave the slow node out, and then owe nothing to its disk. It cannot without the managers.
-        stopped = self.cluster.managers if self.cluster.settings.get("leave_out") == "true" else []
-        self.cluster.send(signal.SIGSTOP, stopped)
+        # A busy machine cuts the three one by one. The managers could drop the repaired node meanwhile, or a stream
+        # leave it out, and its disk would then owe nothing.
+        self.cluster.send(signal.SIGSTOP, self.cluster.managers)
         self.cluster.impose([repaired], sync_nanos=50_000_000)
         time.sleep(0.3)
         with self._window("outage"):
             self._cut_power([repaired] + others)
-            self.cluster.send(signal.SIGCONT, stopped)
+            self.cluster.send(signal.SIGCONT, self.cluster.managers)
             self.cluster.impose([repaired], sync_nanos=None)
             self._bring_back([repaired] + others, empty=others)
         self._recover_what_waits()
