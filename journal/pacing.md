@@ -58,6 +58,10 @@ With 124 links one client thread spent most of its time on packets: at 16,000 a 
 We expected the machines' tunnel, one thread at an estimated 27 to 55 us a packet, to be the limit. It batches too: one machine passed 62,000 packets a second with it 60% busy.
 The limit was [the store](real-fleet.md#15-million-writes-a-second).
 
+## Later
+
+The rule about reads of 8 KB [was a mistake](packets-of-a-fleet.md), and is gone.
+
 ## Not covered
 
 - The emulator holds back only the reading, and counts a machine as one core.
