@@ -74,8 +74,11 @@ My wrong guess was that late timers came from the pace of the new primary's sear
 | Before the pulses and turns, with heaps of 2 GB | 31 s, and thousands failed | | 16 s | 62 s | 55 s, with repeats | Could not be read back |
 | With them, and heaps of 3 GB | 0.7 s | 0.8 s | 4.7 s | 5.6 s | Not known | Right |
 | The same, while the machine was overloaded | 1.3 s | 1.9 s | 9.9 s, and **19.7 s** | 8.4 s | 6.8 s | Right |
+| The last build, on the overloaded machine | 0.8 s | 9.2 s | 10.7 s | 5.3 s | **18.8 s** | Right |
 
 The second run counted a repeated delivery as a late one, which the script no longer does. The third **missed the script's 15 s for a timer**: after the load, every process stood still for some seconds, the script too, and one node was left to lead all partitions.
+The fourth **missed it for the group**, while the returned node took primaries. That was not traced. A loop reads 16 partitions of a group at a time, and a successor repeats all whose position was not yet stored. So no run at full size has met every limit.
+`failed`, `watch --all`, a backup, a restore and `recover` all gave the right rows, though in separate runs.
 The heap changed together with the code, so their shares are not known. A node had 1.3 GB in use.
 
 ## What stands in the way
