@@ -48,6 +48,26 @@ class RebuildTroublesTest {
     }
   }
 
+  @Test
+  void aRefusalFromWhileTheyHadALeaderIsNotToldOnceItIsGone() {
+    try (Story story = new Story(1)) {
+      story.client.append("before");
+      Host leader = story.cluster.managers.get(story.cluster.managerLeader());
+      List<Host> others = story.cluster.managers.stream().filter(each -> each != leader).toList();
+      others.forEach(manager -> manager.hold(Machine::wipe));
+      others.forEach(Host::release);
+      story.run(ofSeconds(3));
+      new StoryOperator(story)
+          .ask(new RebuildManagers(story.cluster.managerAddresses, true), Progress.class);
+      story.awaitEvent(logged(Level.INFO, "no longer leads"));
+
+      Reply last = new Command(story, List.of(leader.loops.get(0).address())).end(true);
+
+      assertInstanceOf(Progress.class, last, last.toString());
+      assertEquals(1, story.count(logged(Level.WARN, "were rebuilt")));
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aCommandThatWasHeldUpHearsThatItsRebuildWorked(boolean managersRestart) {

@@ -67,6 +67,7 @@ final class Rebuild {
   private boolean coordinates;
 
   private boolean wasLeaderless;
+  private boolean endedBesideALeader;
   private long emptyCluster;
   private long epoch;
 
@@ -158,7 +159,13 @@ final class Rebuild {
     release();
     phase = Phase.ENDED;
     reply = last;
+    endedBesideALeader = raft.leader() != null;
     managerPoll.close();
+  }
+
+  /** A refusal waits to be fetched, and meanwhile the leader that it rests on may go. */
+  boolean isRefusalStale() {
+    return reply instanceof Refused && endedBesideALeader && raft.leader() == null;
   }
 
   /** Frees the nodes that were promised to an epoch which will not come. */

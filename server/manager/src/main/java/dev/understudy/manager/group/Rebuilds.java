@@ -291,7 +291,7 @@ public final class Rebuilds {
     Rebuild.Cause cause = order.confirmed() ? Rebuild.Cause.ORDER : Rebuild.Cause.DRY_RUN;
     boolean repeated = env.nanos() - askedNanos < LAPSE_NANOS;
     askedNanos = env.nanos();
-    Rebuild last = own;
+    Rebuild last = own == null || own.isRefusalStale() ? null : own;
     if (order.managers().size() > RaftOptions.MAX_MANAGERS) {
       return new Refused("a cluster has at most " + RaftOptions.MAX_MANAGERS + " managers");
     } else if (last != null && last.cause == cause && (repeated || !last.hasEnded())) {
