@@ -121,6 +121,11 @@ class OpenScenariosTest {
     assertHolds("damaged-restart-on-slow-disks", 53, 200);
   }
 
+  @Test
+  void aNodeThatWasRemovedWhileDownHoldsNoFeatureLevelBack() {
+    assertHolds("removed-while-down-in-an-upgrade", 1, 3);
+  }
+
   private static Stream<DynamicTest> holdsInEach(String name, long firstSeed, int seeds) {
     return Seeds.sideBySide(firstSeed, seeds, seed -> assertHolds(name, seed));
   }

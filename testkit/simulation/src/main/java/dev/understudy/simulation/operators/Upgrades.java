@@ -73,9 +73,11 @@ public final class Upgrades {
         });
   }
 
-  /** Not so a node that has never joined, or a manager whose seat may have been given up. */
+  /** Not so a node that joins late or is removed, or a manager that may have lost its seat. */
   private boolean isCountedOn(Host host) {
-    return cluster.managers.contains(host) ? !host.wasEverHurt() : cluster.isFounder(host);
+    return cluster.managers.contains(host)
+        ? !host.wasEverHurt()
+        : cluster.isFounder(host) && host.removal == RemovalOperator.Stage.NONE;
   }
 
   private boolean mayHaveForgotten() {
