@@ -459,6 +459,12 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
   }
 
   @Override
+  public boolean hasUnreadRows() {
+    Stop stop = live == null ? null : live.stop();
+    return stop != null && stop.hasFailedARead();
+  }
+
+  @Override
   public boolean isInLog() {
     return durable != null && durable.isIn(ownLog()) && !isTorn();
   }

@@ -142,6 +142,9 @@ public interface ReplicatedState {
    */
   @Nullable Position recoverableEnd();
 
+  /** Whether a read of that state has failed, and still does. It may be shelved. */
+  boolean hasUnreadRows();
+
   /** Whether the log has, or starts at, the very entry at which the state was last made durable. */
   boolean isInLog();
 

@@ -449,6 +449,32 @@ class DamagedRowsTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, true", "1, true", "0, false"})
+  void recoverSaysThatItsCopyLacksRows(int streams, boolean isDamaged) {
+    try (Story story = storyWithColdRows("settings.streams", streams)) {
+      int former = story.backups().get(0);
+      story.stop(former, Machine::kill);
+      story.client.append("missed");
+      story.run(ofSeconds(5));
+      NODES.stream()
+          .filter(node -> node != former)
+          .forEach(node -> story.stop(node, Machine::powerLoss));
+      if (isDamaged) {
+        spoil(story, former, HIT, false);
+      }
+      story.start(former);
+      story.run(ofSeconds(150));
+
+      OperatorMessage.Recovery offer =
+          new StoryOperator(story)
+              .ask(new OperatorMessage.Recover(0, 0), OperatorMessage.Recovery.class);
+
+      assertEquals(former, offer.source());
+      assertEquals(isDamaged, offer.loss().contains("cannot be read"), offer.loss());
+    }
+  }
+
   @Test
   void requestIdsThatANewerRunHasReplacedBarNoCopy() {
     try (Story story = Story.withSmallLog(1, "disk", "2KB", "settings.log_bytes", "64KB")) {

@@ -381,6 +381,7 @@ public sealed interface ReportMessage {
    * @param revocable how many of those last entries it could give up for a later term's
    * @param remnant what it holds of the same partitions under other numbers
    * @param unreadIndex its log gives no entry through this one, or 0 if it gives all
+   * @param hasUnreadRows whether it knows of rows in that state which it cannot read
    */
   record Holding(
       int partition,
@@ -391,7 +392,8 @@ public sealed interface ReportMessage {
       @Nullable Config stored,
       long revocable,
       @Nullable Remnant remnant,
-      long unreadIndex)
+      long unreadIndex,
+      boolean hasUnreadRows)
       implements ReportMessage {}
 
   /** Asks for {@link Loads}. It needs level 3. */

@@ -27,6 +27,10 @@ final class RecoveryStakes {
             .source()
             .map(source -> goingOnFrom(source, found))
             .orElse("No live node has a usable copy: it would start EMPTY, losing every write."));
+    if (found.source().filter(source -> found.of(source).hasUnreadRows()).isPresent()) {
+      sentences.add(
+          "Some rows of that copy cannot be read, so earlier writes may be lost too. Calls, timers and messages that need those rows would not run.");
+    }
     if (found.source().isPresent()
         && found.kept().term() < config.forcedAt()
         && !found.kept().equals(config.evidence().floor())) {

@@ -149,6 +149,11 @@ final class NoPartitionState implements ReplicatedState {
   }
 
   @Override
+  public boolean hasUnreadRows() {
+    return false;
+  }
+
+  @Override
   public boolean isInLog() {
     return false;
   }

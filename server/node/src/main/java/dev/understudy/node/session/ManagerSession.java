@@ -368,7 +368,7 @@ public final class ManagerSession implements Managers {
   private ReportMessage.Holding holding(int partition) {
     Remnant remnant = state.regrouper().remnantOf(partition);
     if (!log.holds(partition)) {
-      return new ReportMessage.Holding(partition, false, 0, 0, null, null, 0, remnant, 0);
+      return new ReportMessage.Holding(partition, false, 0, 0, null, null, 0, remnant, 0, false);
     }
     Position end = state.replicated(partition).recoverableEnd();
     byte[] note = log.partition(partition).note();
@@ -384,7 +384,8 @@ public final class ManagerSession implements Managers {
         StoredConfig.in(note),
         end == null ? 0 : Math.max(0, end.index() - settled),
         remnant,
-        log.partition(partition).unreadIndex());
+        log.partition(partition).unreadIndex(),
+        state.replicated(partition).hasUnreadRows());
   }
 
   /** What one manager says. */
