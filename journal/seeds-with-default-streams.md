@@ -1,0 +1,34 @@
+# The seeds that failed once streams were the default
+
+We traced each failure of the exploration on 78f90c3c9, and two of another one. None lost a write or gave a client a wrong answer, but for rows that an operator's `recover` gave up. Two showed a wrong answer to an operator, and both are fixed.
+
+"Alone" is the same scenario and seed with `streams = 0`. "Before" is the same on 4ad75f803. Either changes the timing, so a pass there proves little. Where that mattered we ran eight more timings.
+
+| Seed | Streams | Failure | Cause | Alone | Before | Now |
+|---|---|---|---|---|---|---|
+| 850101299 | 0 | A message has not arrived | Only late. A burst leaves more messages for a few keys than their nodes can run in 30 s. With 90 s of load in place of 26, all arrive. | | Fails | Known: messages to a few keys |
+| 850101122 | 12 | A timer has not fired | `recover` chose a copy with a damaged block while the whole one's node was down. The block held the partition's index of due work: 344 reads of it failed. So the timers wait for good. | Passes | Passes | The dry run [now warns](bugs/recover-is-silent-about-damaged-rows.md). The wait is a new known issue. |
+| 850102565 | 1 | A voucher is kept | The managers were never rebuilt, since the operator got a [stale refusal](bugs/stale-refusal-of-a-rebuild.md). | Fails | Fails | Fixed |
+| 861476 | 6 | A node cannot go back | The checker was wrong. The node had been removed while it was down, so the others rightly enabled the next level. | Not run | Fails | Fixed in the checker |
+| 850100329 | 6 | A request waits 17.5 s | Two replicas, a hung disk, and 10% loss on two of the three other nodes. A stand-in comes after 8 s, and the primary is then called silent and must take over again. | Passes | Passes | Known: links that lose a tenth |
+| 850100800 | 3 | A read waits 15.5 s | The node that leads after two recoveries loses 2%, and answers of up to 3.4 MB queue on its link. This read's 2.4 MB were asked for and sent four times. | Passes | Passes | Known: more than links with 2% loss carry, though here they are reads |
+| 850100873 | 0 | A write waits 16 s | 520 KB/s of writes cross links that each lose 2%. | | Fails | Known: the same |
+| 850101853 | 6 | Reads wait 15.6 s | 250 requests a second and their messages, with 10% loss at every node. Members are dropped and taken back, and commits pause for up to 4 s. | Fails | Fails | Known: links that lose a tenth |
+| 861780 | 0 | No commit for 15 s | Every sync takes 0.8 s, and all nodes restart after recoveries. With `min_copies = 2` the partition needs a copy. Its 3 KB are offered at once, but the learner, which takes four copies, has not stored it 12 s later. | | Fails | Known: syncs of 0.8 s |
+
+## The two stalls that passed alone and before
+
+The longest wait of a write in seconds, as the median and the worst of timings 1 to 8. None of these 48 runs broke a promise, since the 15 s begin anew at each fault.
+
+| Scenario | As drawn | Alone | Before |
+|---|---|---|---|
+| 850100329 | 9.0, 12.0 | 8.1, 46.1 | 8.7, 11.9 |
+| 850100800 | 12.1, 24.9 | 14.1, 19.3 | 12.7, 31.0 |
+
+So neither streams nor the new build shows as their cause. Eight timings would not show a small difference.
+
+## What streams add to 850101122
+
+One block of a shared run held rows of 14 partitions. The read that first met it was for one of them, so only that one was repaired. The next merge found the other 13, and the whole copy's node lost power before a second repair. Without streams a block belongs to one partition, and one repair mends it.
+
+The seed has no marked test. One more byte in a message changes its timing, and it then passes.
