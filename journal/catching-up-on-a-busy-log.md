@@ -24,7 +24,8 @@ A reader that is over 4 MB behind gets a batch that would have covered three tim
 |---|---|---|---|
 | Before | Not within 100 | Not within 100 | Not within 100 |
 | Batches limited only by their bytes | 12 | 9 | 9 |
-| **A window that grows** | 13 | 11 | 11 |
+| A window that begins at its largest | 13 | 11 | 11 |
+| **A window that grows** | 15 | 13 | 12 |
 
 A node's own replay had the same steps of 4 MB, and two more faults. A primary that was still filling applied its backlog only in spare time. And a member's entries waited until the learners' crowd had come all the way to their place in the log.
 Now a primary never replays at leisure, and a stretch begins with the readers that a partition counts on. These three are our reading of the 28 s, **which was not reproduced.**
@@ -34,6 +35,7 @@ Now a primary never replays at leisure, and a stretch begins with the readers th
 | Option | Why not |
 |---|---|
 | Batches limited only by their bytes | Built, and a little quicker in the test, whose disk is quick. Each partition then reads its own sections of 2 or 3 KB, one after another. At 0.3 ms a read that is 10 MB a second, which is less than a zone's live writes. |
+| Beginning with the largest batch | It was in the tree for 45 minutes. In `BalanceByWaitTest`, where the log had stopped growing and the disks write 20 MB a second, the catch-up stood still for seconds at a time and did not end in 15 s. The peer's disk was probably flooded. Only a node's own replay still begins so. |
 | Stretches for the few too | Each peer's stretch is a pass of its own, and passes run in turn. Six peers would get about 24 MB in 0.4 s each, which is no gain. Not built. |
 | Several batches in flight for each partition | It needs a window and its accounting in `Follower`. Not built. |
 

@@ -10,7 +10,7 @@ Nine nodes of one core run at 57% of their peak, and are stopped in bursts as by
 
 A patch that is not in the tree printed each node's roles, calls and queue twice a second, and each step of each takeover. The client printed the attempts of every write over 450 ms. A script read each thread's time from the kernel, and the JVM logged what it compiled. The runs had 12 cores of a busy machine.
 
-We never saw more than 1.8 s, in eight runs of the old build. So the waits of 4 s were not traced, and only those of 1 to 1.2 s were.
+We never saw more than 1.8 s, in eight runs of the old build, six of them on six nodes. So the waits of 4 s were not traced, and only those of 1 to 1.2 s were.
 
 ## A return, on the old build
 
@@ -31,7 +31,27 @@ The loss cost 700 to 1,000 ms, nearly always at the survivor that was losing hal
 |---|---|---|
 | The compiler takes the time in which a backlog would be worked off. | [It gives way.](compiler-priority.md#taken-up-again-for-a-zones-return) | After the return, 0.6 to 1.8 s fell to 0.4 to 1.0. |
 | A failover's backlog is let through by the turn, and a slow node has few turns. | [Turns double.](oldest-first.md#turns-that-are-long-for-other-reasons) | No shorter longest wait was shown. |
-| In a larger fleet, a learner hardly gains on the log's end. | [Batches grow.](catching-up-on-a-busy-log.md) | From never to half the absence, in a test of the log. Nine nodes do not take that path. |
+| In a larger fleet, a learner hardly gains on the log's end. | [Batches grow.](catching-up-on-a-busy-log.md) | From never to half the absence, in a test of the log. Nine nodes take that path only where a survivor leads few partitions. |
+
+## Where it stands
+
+**Neither target was met:** 0.6 s under noise, and 0.4 s for nine nodes of two cores at 400,000 calls/s. The builds hold other changes of the same day too. No run had the old build beside it.
+
+| Noise, as longest wait in ms | Seed | Until the restart | After it | Whole after, s | The real host took | Checked |
+|---|---|---|---|---|---|---|
+| The old build, on a busy machine | 7311 | 834 | 1,127 | 16 | 0% | Yes |
+| The same | 7311 | 899 | 1,240 | 17 | 0% | No |
+| fddd801af, there | 7311 | 998 | 474 | 18 | 0% | No |
+| The same | 7312 | 867 | 466 | 20 | 0% | No |
+| df865adcf, there | 7311 | **1,428** | **1,323** | 21 | 0% | Yes |
+| The same | 8101, not tuned on | 437 | 432 | 23 | 0% | Yes |
+| ab61193c1, on a machine of its own | 7311 | 959 | 1,066 | 15 | 8% | Yes |
+| The same | 8201, not tuned on | 628 | 1,140 | 17 | 7% | Yes |
+| The same | 8202; 8203 | 651; 1,219 | 2,855; 2,939 | 23; 24 | 49%; 46% | Yes |
+
+None of the last six was traced. In the run of 1,428 ms the peak had been measured at 359,000 calls/s, where 274,000 to 430,000 were seen on that machine, so its load may have been well over 57%. In the two at 7 and 8%, the long waits after the restart came while the new processes were still starting.
+
+The nodes of two cores ran twice on ab61193c1, with no wrong answer, on a machine whose host kept its cores waiting for 8 to 9% of the time. One run was seconds behind before the fault, and reached 20.5 s. The other waited 1,611 ms before the fault, **500 at the loss and 1,007 at the return.**
 
 ## What stands in the way
 

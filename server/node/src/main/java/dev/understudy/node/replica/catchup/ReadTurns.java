@@ -233,8 +233,9 @@ public final class ReadTurns implements LogReader.Turns {
     if (place == NO_PLACE || end - place <= (long) SPAN_PER_BYTE * BATCH_BYTES) {
       return BATCH_BYTES;
     }
-    long wanted =
-        last == null || awaited.contains(reader) ? mostBytes : last.bytesToGain(place, end);
+    // More than it needs could keep a peer's slow disk so busy that it is given up.
+    long needed = last == null ? 0 : last.bytesToGain(place, end);
+    long wanted = reader.isForAPeer() ? needed : mostBytes;
     int bytes = (int) Math.max(BATCH_BYTES, Math.min(mostBytes / SPAN_PER_BYTE, wanted));
     lastBatches.put(reader, new Batch(place, end, bytes));
     return bytes;

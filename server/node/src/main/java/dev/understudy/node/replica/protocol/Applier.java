@@ -139,6 +139,11 @@ public final class Applier implements LogReader {
   }
 
   @Override
+  public boolean isForAPeer() {
+    return false;
+  }
+
+  @Override
   public boolean isCountedOn() {
     return !replica.appliesAtLeisure();
   }

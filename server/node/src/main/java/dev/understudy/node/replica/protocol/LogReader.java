@@ -15,6 +15,11 @@ public interface LogReader {
     return false;
   }
 
+  /** If not, it reads for this node's own state. */
+  default boolean isForAPeer() {
+    return true;
+  }
+
   /** See {@link PartitionLog#readRuns}. */
   void readBatch(int maxBytes, @Nullable SharedLogRange sharedLogRange);
 
