@@ -53,7 +53,7 @@ With short segments this tunnel is full either way, and the first run's host was
 
 ## What it costs
 
-- **A path that begins to lose long packets under open connections** stalls them until they are replaced. A write of 20 KB took 2.1 and 2.5 s (`checks/bugs/fleet/path-begins-to-drop-jumbo-frames`), where short segments never notice. `-Dunderstudy.shortSegments=true` keeps those. A path that loses them from the start costs each dial 200 ms, and that write took 0.1 s.
+- **A path that begins to lose long packets under open connections** stalls them until they are replaced. A write of 20 KB took 2.1 and 2.5 s (`checks/bugs/fleet/path-begins-to-drop-jumbo-frames`), where short segments never notice. **So long segments are off,** and `-Dunderstudy.longSegments=true` turns them on: a default may not get worse under a fault for the sake of speed, and a network without jumbo frames gains nothing. A path that loses them from the start costs each dial 200 ms, and that write took 0.1 s.
 - A dial over such links takes one more round trip, and 34 KB.
 - A listener of release 0.7 or earlier takes the sample for a failure of TLS, and logs that, at most once a second. The second dial works, which we saw with real nodes of 0.7.
 - A write takes a few milliseconds more wherever pacing had been off.

@@ -80,7 +80,7 @@ final class SimCommand implements Callable<Integer> {
   @Option(
       names = "--crowded",
       description =
-          "Give each drawn scenario the disk store, and so many partitions that it gets streams by default.")
+          "Give each drawn scenario the disk store, auto_streams, and so many partitions that it gets streams.")
   private boolean crowded;
 
   @Mixin private SimTracing tracing = new SimTracing();

@@ -31,10 +31,14 @@ public record ClusterPlan(
   public static final int MAX_REPLICAS = 5;
 
   /**
-   * Beyond this a new cluster gets streams unasked, so that a node's work does not follow its
-   * partitions. The usual 75 partitions a node stay well below. See the journal's
-   * streams-by-default.md.
+   * Whether a new cluster with many partitions gets streams unasked. They carry half as much again
+   * at 7,200 replicas a loop, and end the collapse under a failure at 100,000. It is off until
+   * their searches, audit and check of a crowd are complete and clean. Turn it on for a cluster of
+   * over 20,000 replicas a loop. See the journal's streams-by-default.md.
    */
+  public static final boolean AUTO_STREAMS = false;
+
+  /** Beyond this, streams pay. The usual 75 partitions a node stay well below. */
   private static final int MOST_LONE_REPLICAS_PER_LOOP = 1000;
 
   /**
@@ -79,7 +83,7 @@ public record ClusterPlan(
     this(partitions, replicas, expectedNodes, 1, Layout.DEFAULT_COPYSETS, 0);
   }
 
-  /** How many a new cluster of this shape gets on the disk store, unless it is told otherwise. */
+  /** How many a new cluster of this shape gets on the disk store, if its size is to decide. */
   public int usualStreams() {
     return replicasOnEach(expectedNodes) <= MOST_LONE_REPLICAS_PER_LOOP
         ? 0
@@ -100,8 +104,8 @@ public record ClusterPlan(
     }
     return Optional.of(
         ("each loop holds %d partitions without streams, and with over %d a failure can stall writes"
-                + " for a minute. Add nodes, or move to a new cluster on the disk store, which gets"
-                + " streams unless it is told streams=0. On the disk store the managers' setting"
+                + " for a minute. Add nodes, or move to a new cluster on the disk store with the"
+                + " setting auto_streams=true. On the disk store the managers' setting"
                 + " regroup=16 makes them in place. See docs/streams.md")
             .formatted(each, CROWDED_REPLICAS_PER_LOOP));
   }

@@ -97,13 +97,14 @@ public final class Tuning {
     if (asksForStreams(settings) && !onDisk) {
       throw new IllegalArgumentException("the setting streams needs the disk store");
     }
+    boolean bySize = onDisk && settings.flag("auto_streams", ClusterPlan.AUTO_STREAMS);
     return new ClusterPlan(
         partitions,
         replicas,
         expectedNodes,
         settings.count("min_copies", usual.minCopies()),
         settings.count("copysets", usual.copysetsPerNode()),
-        Math.min(partitions, settings.count("streams", onDisk ? usual.usualStreams() : 0)));
+        Math.min(partitions, settings.count("streams", bySize ? usual.usualStreams() : 0)));
   }
 
   public static boolean asksForStreams(Settings settings) {

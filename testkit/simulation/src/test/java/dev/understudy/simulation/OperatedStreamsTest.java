@@ -105,10 +105,23 @@ class OperatedStreamsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"disk, 1001, 96", "disk, 1000, 0", "memory, 1001, 0"})
-  void aCrowdedClusterOnTheDiskStoreGetsStreamsUnasked(String store, int partitions, int streams) {
+  @CsvSource({
+    "disk, true, 1001, 96",
+    "disk, true, 1000, 0",
+    "memory, true, 1001, 0",
+    "disk, false, 1001, 0"
+  })
+  void aCrowdedClusterOnTheDiskStoreGetsStreamsByItsSize(
+      String store, boolean auto, int partitions, int streams) {
     try (Story story =
-        Story.withoutEvents(1, "settings.store", store, "fleet.partitions", partitions)) {
+        Story.withoutEvents(
+            1,
+            "settings.store",
+            store,
+            "settings.auto_streams",
+            auto,
+            "fleet.partitions",
+            partitions)) {
       assertEquals(1L, story.client.append("served"));
       assertEquals(streams, new StoryOperator(story).status().streams());
     }

@@ -379,7 +379,8 @@ class WatchesTest {
   }
 
   private static Story crowd() {
-    return story("settings.store", "disk", "fleet.partitions", 60_000);
+    return story(
+        "settings.store", "disk", "settings.auto_streams", true, "fleet.partitions", 60_000);
   }
 
   /** Its link needs about twice its time-out to ask every partition of a crowd. */
@@ -402,7 +403,15 @@ class WatchesTest {
   @Test
   void thousandsOfPartitionsThatAreDownDoNotKeepTheOthersFromTheirTurns() {
     try (Story story =
-        story("settings.store", "disk", "fleet.partitions", 15_000, "fleet.replicas", 1)) {
+        story(
+            "settings.store",
+            "disk",
+            "settings.auto_streams",
+            true,
+            "fleet.partitions",
+            15_000,
+            "fleet.replicas",
+            1)) {
       List<String> users =
           IntStream.range(0, 60)
               .mapToObj(i -> "u" + i)

@@ -39,9 +39,13 @@ public final class NettyNetwork implements Network {
   private static final ChannelOption<Integer> SEGMENT_BYTES =
       new IntegerUnixChannelOption("TCP_MAXSEG", 6, 2);
 
-  /** The property is for a path that may begin to lose long packets while connections are open. */
+  /**
+   * Long segments save a fleet 40% of its packets, and gave one 8% more at its peak. They are off
+   * since a path that begins to lose them under open connections then costs writes 2 s. Turn them
+   * on where jumbo frames can be relied on. See the journal's packets-of-a-fleet.md.
+   */
   private static final boolean TRIES_JUMBO =
-      JumboTrial.couldGain() && !Boolean.getBoolean("understudy.shortSegments");
+      Boolean.getBoolean("understudy.longSegments") && JumboTrial.couldGain();
 
   private static final int ACCEPTS_PER_TURN = 256;
 

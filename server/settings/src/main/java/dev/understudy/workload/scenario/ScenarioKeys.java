@@ -169,6 +169,7 @@ final class ScenarioKeys {
           Map.entry("min_copies", whole(1, 2)),
           Map.entry("copysets", whole(0, 1000)),
           Map.entry("streams", whole(0, 1_000_000)),
+          Map.entry("auto_streams", FLAG),
           Map.entry("regroup", whole(0, 1000)),
           Map.entry("leave_out", FLAG),
           Map.entry("id_window", time(MILLISECOND)),

@@ -42,8 +42,8 @@ final class StreamDraw {
   }
 
   /**
-   * The same with so many partitions that it gets streams unasked, and with no setting that
-   * concerns them. Its data stays as large as it was drawn.
+   * The same with so many partitions that it gets streams by its size, and with no other setting
+   * that concerns them. Its data stays as large as it was drawn.
    */
   static Scenario crowded(Scenario drawn, long seed) {
     Fleet fleet = drawn.fleet();
@@ -55,6 +55,7 @@ final class StreamDraw {
     partitions += new Dice(SeededRandom.mix(seed, 2702)).below(partitions / 4);
     Map<String, Object> settings = new TreeMap<>(drawn.settings().values());
     settings.keySet().removeAll(List.of("streams", "regroup", "leave_out", "store"));
+    settings.put("auto_streams", true);
     settings.computeIfPresent("max_events", (key, most) -> CROWDED_EVENTS_TIMES * (Long) most);
     return drawn
         .withSettings(new Settings(settings))
