@@ -1,6 +1,6 @@
-# The seeds that failed once streams were the default
+# The seeds that failed in the gate for default streams
 
-We traced each failure of the exploration on 78f90c3c9, and two of another one. None lost a write or gave a client a wrong answer, but for rows that an operator's `recover` gave up. Two showed a wrong answer to an operator, and both are fixed.
+We traced each failure of the explorations on 78f90c3c9 (seeds 8501…) and b3c58cdf6 (8502…), and three of others. None lost a write or gave a client a wrong answer, but for rows that an operator's `recover` gave up. Two showed a wrong answer to an operator, and both are fixed.
 
 "Alone" is the same scenario and seed with `streams = 0`. "Before" is the same on 4ad75f803. Either changes the timing, so a pass there proves little. Where that mattered we ran eight more timings.
 
@@ -15,6 +15,8 @@ We traced each failure of the exploration on 78f90c3c9, and two of another one. 
 | 850100873 | 0 | A write waits 16 s | 520 KB/s of writes cross links that each lose 2%. | | Fails | Known: the same |
 | 850101853 | 6 | Reads wait 15.6 s | 250 requests a second and their messages, with 10% loss at every node. Members are dropped and taken back, and commits pause for up to 4 s. | Fails | Fails | Known: links that lose a tenth |
 | 861780 | 0 | No commit for 15 s | Every sync takes 0.8 s, and all nodes restart after recoveries. With `min_copies = 2` the partition needs a copy. Its 3 KB are offered at once, but the learner, which takes four copies, has not stored it 12 s later. | | Fails | Known: syncs of 0.8 s |
+| 232 | 0 | A write waits 30 s | Three partitions have no primary in reach. Their writes of up to 400 KB are repeated through the two other nodes, 546 times in 27 s, which fills links of 20 Mbit/s. | | Fails | Known: repeats for a dead partition |
+| 850200301 | 12 | No commit for 15 s | Every machine loses 10%. A new primary's first entry does not reach its one backup, to which entries of 2 MB are under way, and are sent again after 12 s. | Fails | Fails | Known: links that lose a tenth |
 
 ## The two stalls that passed alone and before
 
