@@ -47,6 +47,10 @@ One file for each design decision: the problem, the options tried with their num
 - [How a client finds its cluster, and finds it again](finding-the-cluster.md)
 - [A failover at 70% of peak](failover-under-load.md)
 - [Why a node's return cost seconds](returning-node.md)
+- [What writes wait for when a zone leaves and returns](tracing-a-return.md)
+- [A few partitions catch up on a busy log](catching-up-on-a-busy-log.md)
+- [A second copy at hand](a-second-copy-at-hand.md)
+- [Stops that all nodes have](stops-that-all-nodes-have.md)
 - [Moving work off a node that cannot keep up](shedding-load.md)
 - [Busy is not broken](busy-is-not-broken.md)
 - [Packet loss: the model was wrong before the system was](packet-loss.md)
@@ -149,6 +153,8 @@ One file for each design decision: the problem, the options tried with their num
 - [Streams of partitions](streams.md)
 - [Regrouping streams](regrouping.md)
 - [Tuning streams](tuning-streams.md)
+- [Streams by default](streams-by-default.md)
+- [The seeds that failed in the gate for default streams](seeds-with-default-streams.md)
 - [Resting partitions, and the other costs that followed their number](resting-partitions.md)
 - [Messages, restores and clients among many partitions](bundles.md)
 - [What an almost idle node costs](idle-nodes.md)
@@ -157,6 +163,11 @@ One file for each design decision: the problem, the options tried with their num
 - [The memory store is behind the first release](memory-store-behind.md)
 - [Pacing that follows the load](pacing.md)
 - [The cost of a turn](cost-of-a-turn.md)
+- [Giving the loop less to do](less-on-the-loop.md)
+- [Reads that pass uncommitted writes](early-reads.md)
+- [Two loops, or a thread for the sockets](sockets-off-the-loop.md)
+- [The packets of a fleet](packets-of-a-fleet.md)
+- [What a write costs the workers and the disk store](store-at-the-peak.md)
 - [Offering and checking 2 million requests a second](large-loads.md)
 - [The first release's figures](first-release-figures.md)
 - [JRaft and Cassandra, with many users](peers-with-many-users.md)
