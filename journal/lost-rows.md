@@ -15,7 +15,7 @@ A partition with such rows gave no copy, so it stayed on the disks that it had, 
 - A place that has failed for ten tries becomes a `BadPlace` of its run, in the list. A start and a copy's receiver take it up as a flaw, so neither passes for whole.
 - Only a primary gives such a copy, once it has asked its peers for the rows in vain.
 - Only such runs go unchecked, with zeros for sectors that give an error. They arrive without a checksum of the whole, so they are never passed on as sound. If the error has passed meanwhile, the checksum fits, and the run arrives sound.
-- A replica asks for such a copy only if it has no state, or if its shelved one was asked for the lost rows and is too old or lacks them too. That state's files are kept, since they may have an earlier form of the rows.
+- A replica asks for such a copy only if it has no state, or if its shelved one was asked for the lost rows and is too old or lacks them too. That holds [for each damaged partition](bugs/damaged-copy-replaces-the-last-sound-rows.md) of a stream. That state's files are kept, since they may have an earlier form of the rows.
 - Such a copy counts as whole only beside a damaged primary, and once every intact former has turned out to be damaged too. Otherwise the managers would let that former go, and the log from which it could catch up. That costs writes once the log is full, until the operator starts or removes it.
 
 ## Wrong guesses
@@ -27,6 +27,7 @@ A partition with such rows gave no copy, so it stayed on the disks that it had, 
 
 ## What is left
 
+- **A stand-in and a former can wait for each other.** A former that the log no longer reaches keeps its state unshelved until a second member is whole. The stand-in's damaged copy counts only once that former has taken one. To count it sooner could release the former before it has been asked.
 - **Dividing out stays.** A partition that has lost its request ids, or rows that applying needs, stops applying. Its stream then cannot be trimmed or copied, and only a division frees it. That needs two members with the state. Giving the ids up unasked could run a write twice. Also, a repair asks for all damaged partitions of a stream at once, so one lost for good would bar the others'.
 - **Backups** hold rows, and not runs. One with holes would replace the last that has those rows, and a restore would have to obey a mark. So such a partition still gives none.
 - **A flawed tier is never merged,** nor are those under it. Their dead rows stay.

@@ -5,6 +5,7 @@ import dev.understudy.env.Disk;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.PartitionRanges;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.PartitionState.Completed;
@@ -18,8 +19,11 @@ import dev.understudy.state.runs.RunState;
 import dev.understudy.state.runs.ShardedState;
 import dev.understudy.state.streams.PartitionRepair;
 import dev.understudy.state.streams.StreamState;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -50,8 +54,10 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
   /** The state takes no entries meanwhile, or it would outrun its replacement. */
   private boolean awaitsRepair;
 
-  /** Whether it has been asked for rows since it was shelved, and is too old to give them. */
-  private boolean isTooOldToMend;
+  /**
+   * The partitions whose rows it has been asked for since it was shelved, and is too old to give.
+   */
+  private Set<Integer> tooOldToMend = Set.of();
 
   private boolean hasToldOfUnreadEntries;
   private int erasures;
@@ -360,7 +366,10 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
       state = stream.partitions.ifUsed(number);
     }
     if (state == null || state.appliedIndex() < minIndex) {
-      isTooOldToMend |= shelved;
+      if (shelved) {
+        tooOldToMend = new HashSet<>(tooOldToMend);
+        tooOldToMend.add(number);
+      }
       then.accept(null);
     } else if (number != partition && state instanceof RunState rows) {
       rows.exportRows(part, furthest(), then);
@@ -370,15 +379,20 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
   }
 
   /** A shelved state may have the very rows that its source lacks, so it must have been asked. */
-  boolean takesItAsItIs() {
+  Snapshots.@Nullable Forgone forgone() {
     if (exists() || node.switchboard.level() < Levels.FOURTH) {
-      return false;
+      return null;
+    } else if (durable == null || !takesSpace()) {
+      return new Snapshots.Forgone(null);
     }
-    return durable == null
-        || !takesSpace()
-        || isTooOldToMend
-        || (live instanceof ShardedState state
-            && state.partitionStates().stream().anyMatch(RunState::hasFailedToMend));
+    Set<Integer> askedInVain = new TreeSet<>(tooOldToMend);
+    if (live instanceof ShardedState state) {
+      state.partitionStates().stream()
+          .filter(RunState::hasFailedToMend)
+          .forEach(each -> askedInVain.add(each.partition));
+    }
+    int[] numbers = askedInVain.stream().mapToInt(Integer::intValue).toArray();
+    return numbers.length == 0 ? null : new Snapshots.Forgone(PartitionRanges.of(numbers));
   }
 
   /** Without a state, the copy on its way is one that must go on. */
@@ -410,13 +424,13 @@ final class PartitionHandle implements PartitionState, HeapConverter.Owner {
   public void shelve(long baseIndex, long baseTerm) {
     giveWayToCopy();
     node.log.shelve(partition, baseIndex, baseTerm);
-    isTooOldToMend &= shelved;
+    tooOldToMend = shelved ? tooOldToMend : Set.of();
     shelved = true;
   }
 
   @Override
   public void shelveState() {
-    isTooOldToMend &= shelved;
+    tooOldToMend = shelved ? tooOldToMend : Set.of();
     shelved = true;
     currentLog.checkpointed(0);
     checkpoint();

@@ -28,15 +28,16 @@ final class StateTransfers implements Snapshots {
   }
 
   @Override
-  public boolean takesItAsItIs(int partition) {
-    return node.partition(partition).takesItAsItIs();
+  public @Nullable Forgone forgone(int partition) {
+    return node.partition(partition).forgone();
   }
 
   @Override
-  public void exportAsItIs(int partition, long minIndex, Consumer<@Nullable Export> then) {
+  public void exportAsItIs(
+      int partition, long minIndex, Forgone forgone, Consumer<@Nullable Export> then) {
     PartitionHandle handle = holderOf(partition);
     if (handle != null && handle.partition == partition && handle.mayExport(minIndex)) {
-      handle.live().exportAsItIs(then);
+      handle.live().exportAsItIs(forgone, then);
     } else {
       export(partition, minIndex, then);
     }

@@ -301,6 +301,72 @@ class DamagedStreamsTest {
     }
   }
 
+  /** The peer is too old for the lowest of them, which is asked for first. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPeerGivesEveryPartitionThatItCanBeforeItTakesADamagedCopy(boolean areRead) {
+    try (Story story = story()) {
+      List<String> cold = List.of("u7", "u8");
+      int last = story.primary();
+      List<Integer> others = story.backups();
+      String late = loseLateRowsOnTheLastMember(story, others);
+      cold.forEach(user -> DamagedRowsTest.spoil(story, last, user, false));
+      story.start(last);
+      story.client.send("list", late, 200);
+      cold.stream().filter(any -> areRead).forEach(user -> story.client.send("list", user, 5));
+      story.run(ofSeconds(40));
+
+      story.start(others.get(0));
+      story.run(ofSeconds(60));
+      story.start(others.get(1));
+
+      story.awaitWhole(3);
+      cold.forEach(user -> DamagedRowsTest.assertServed(story, user));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the former waits for a second whole member, and that for the former",
+      with = "still waiting",
+      at = "awaitWhole")
+  void aFormerThatIsTooOldTakesADamagedCopyBesideAStandInToo() {
+    try (Story story = story()) {
+      int last = story.primary();
+      List<Integer> others = story.backups();
+      String late = loseLateRowsOnTheLastMember(story, others);
+      List.of(last, others.get(1)).forEach(story::start);
+      story.client.send("list", late, 200);
+      story.client.append("beside a stand-in");
+      story.run(ofSeconds(20));
+
+      story.start(others.get(0));
+      story.run(ofSeconds(40));
+
+      story.awaitWhole(3);
+    }
+  }
+
+  /** The first of the others misses them, and the second loses its disk. All end up stopped. */
+  private static String loseLateRowsOnTheLastMember(Story story, List<Integer> others) {
+    String late =
+        IntStream.range(0, 1000)
+            .mapToObj(number -> "late" + number)
+            .filter(user -> Partitioning.partitionOf(user, 40) == 0)
+            .findFirst()
+            .orElseThrow();
+    int last = story.primary();
+    story.stop(others.get(0), Machine::kill);
+    story.client.send("append", late, "for " + late + "x".repeat(5000)).result();
+    IntStream.range(0, 100)
+        .forEach(unused -> story.client.send("append", late, "z".repeat(2000)).result());
+    story.run(ofSeconds(70));
+    story.wipe(others.get(1));
+    story.stop(last, Machine::kill);
+    DamagedRowsTest.spoil(story, last, late, false);
+    return late;
+  }
+
   /** The peer is too far behind for the log, and the partition has changed since it left. */
   @Test
   void lostRowsComeBackFromAPeerThatWaitsForACopy() {

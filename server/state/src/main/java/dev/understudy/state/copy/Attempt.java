@@ -54,8 +54,9 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
       return new CopyMessage.FetchBundle(bundle);
     }
     var fetch = new CopyMessage.Fetch(transfer.partition, transfer.minIndex, transfer.urgent);
-    if (copies.snapshots.takesItAsItIs(transfer.partition)) {
-      return new CopyMessage.FetchAsItIs(fetch);
+    Snapshots.Forgone forgone = copies.snapshots.forgone(transfer.partition);
+    if (forgone != null) {
+      return new CopyMessage.FetchAsItIs(fetch, forgone);
     }
     Snapshots.Held held =
         transfer.wantsWhole || transfer.withoutDifference.contains(source)

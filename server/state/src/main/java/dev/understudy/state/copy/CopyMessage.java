@@ -60,7 +60,7 @@ public sealed interface CopyMessage {
   record FetchDifference(Fetch fetch, Snapshots.Held held) implements CopyMessage {}
 
   /** Takes a state with bad places too. It is sent from the fourth feature level. */
-  record FetchAsItIs(Fetch fetch) implements CopyMessage {}
+  record FetchAsItIs(Fetch fetch, Snapshots.Forgone forgone) implements CopyMessage {}
 
   /** An offer with an {@link Snapshots.Export#streamEnd}. It is sent from the fourth level. */
   record OfferPart(Offer offer, EntryId streamEnd) implements CopyMessage {}

@@ -80,7 +80,8 @@ final class Sender implements Channel.Handler<CopyMessage> {
     } else if (message instanceof CopyMessage.FetchAsItIs any && stage == Stage.AWAITING_FETCH) {
       CopyMessage.Fetch fetch = any.fetch();
       if (admit(fetch.urgent())) {
-        copies.snapshots.exportAsItIs(fetch.partition(), fetch.minIndex(), this::onFrozen);
+        copies.snapshots.exportAsItIs(
+            fetch.partition(), fetch.minIndex(), any.forgone(), this::onFrozen);
       }
     } else if (message instanceof CopyMessage.FetchDifference fetch
         && stage == Stage.AWAITING_FETCH) {

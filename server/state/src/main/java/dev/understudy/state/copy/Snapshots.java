@@ -3,6 +3,7 @@ package dev.understudy.state.copy;
 import dev.understudy.env.Completion;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.LogSummary;
+import dev.understudy.protocol.PartitionRanges;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -52,13 +53,25 @@ public interface Snapshots {
   /** Freezes a partition's state. It gives null if none exists at or after the index just now. */
   void export(int partition, long minIndex, Consumer<@Nullable Export> then);
 
-  /** Whether a copy without the rows that its source cannot read is better than what is here. */
-  default boolean takesItAsItIs(int partition) {
-    return false;
+  /**
+   * The partitions in which a copy may have bad places, since its receiver cannot mend them.
+   *
+   * @param only null if it has no state at all
+   */
+  record Forgone(@Nullable PartitionRanges only) {
+    public boolean includes(int partition) {
+      return only == null || only.contains(partition);
+    }
+  }
+
+  /** Null unless a copy without some rows may be better than what is here. */
+  default @Nullable Forgone forgone(int partition) {
+    return null;
   }
 
   /** As {@link #export}, for such a receiver. */
-  default void exportAsItIs(int partition, long minIndex, Consumer<@Nullable Export> then) {
+  default void exportAsItIs(
+      int partition, long minIndex, Forgone forgone, Consumer<@Nullable Export> then) {
     export(partition, minIndex, then);
   }
 

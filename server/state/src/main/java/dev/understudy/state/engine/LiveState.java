@@ -81,7 +81,7 @@ public interface LiveState {
   void export(Consumer<Snapshots.@Nullable Export> then);
 
   /** The same, even without rows that it has given up on. Its receiver is told of those. */
-  default void exportAsItIs(Consumer<Snapshots.@Nullable Export> then) {
+  default void exportAsItIs(Snapshots.Forgone forgone, Consumer<Snapshots.@Nullable Export> then) {
     export(then);
   }
 

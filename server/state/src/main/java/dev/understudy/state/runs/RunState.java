@@ -334,10 +334,13 @@ public final class RunState implements ShardedState {
   }
 
   @Override
-  public void exportAsItIs(Consumer<Snapshots.@Nullable Export> then) {
+  public void exportAsItIs(Snapshots.Forgone forgone, Consumer<Snapshots.@Nullable Export> then) {
     if (flaw() == null) {
       export(then);
-    } else if (awaited == null && !isUnreadable && health.hasGivenUpOnRows()) {
+    } else if (awaited == null
+        && !isUnreadable
+        && health.hasGivenUpOnRows()
+        && forgone.includes(partition)) {
       RunExport.open(engine, worker, layers, RunExport.Scope.AS_IT_IS, then);
     } else {
       then.accept(null);

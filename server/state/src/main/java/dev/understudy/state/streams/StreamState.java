@@ -433,11 +433,11 @@ public final class StreamState implements ShardedState {
   }
 
   @Override
-  public void exportAsItIs(Consumer<Snapshots.@Nullable Export> then) {
+  public void exportAsItIs(Snapshots.Forgone forgone, Consumer<Snapshots.@Nullable Export> then) {
     if (isInheriting() || !behind.isEmpty()) {
       then.accept(null);
     } else {
-      freeze(partitions.numbers, RunState::exportAsItIs, then);
+      freeze(partitions.numbers, (state, frozen) -> state.exportAsItIs(forgone, frozen), then);
     }
   }
 

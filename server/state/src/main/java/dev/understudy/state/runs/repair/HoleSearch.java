@@ -28,6 +28,10 @@ final class HoleSearch {
   private final ArrayDeque<Piece> pieces;
   private final ArrayDeque<Child> unread = new ArrayDeque<>();
   private final List<Hole> found = new ArrayList<>();
+
+  /** The failure behind each of those. */
+  final List<BadRead> failures = new ArrayList<>();
+
   private final List<Run> rootless = new ArrayList<>();
 
   private record Child(
@@ -73,7 +77,7 @@ final class HoleSearch {
       listChildren(piece, source, piece.run().root(source), null);
     } catch (BadRead lost) {
       rootless.add(piece.run());
-      found.add(new Hole(Span.of(piece.range().from(), piece.range().to()), null));
+      add(new Hole(Span.of(piece.range().from(), piece.range().to()), null), lost);
     }
   }
 
@@ -85,8 +89,14 @@ final class HoleSearch {
           child.source.read(child.piece.run(), child.offset, child.length, child.plainLength),
           child.keys.rows() == null ? null : child.keys.groups());
     } catch (BadRead lost) {
-      found.add(child.keys);
+      add(child.keys, lost);
     }
+  }
+
+  private void add(Hole hole, BadRead failure) {
+    found.add(hole);
+    failure.groups = hole.groups().range();
+    failures.add(failure);
   }
 
   private void listChildren(Piece piece, BlockSource source, Block block, @Nullable Span group) {

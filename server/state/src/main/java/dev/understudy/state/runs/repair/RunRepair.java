@@ -15,6 +15,7 @@ import dev.understudy.state.runs.RunImport;
 import dev.understudy.state.runs.RunState;
 import dev.understudy.state.runs.Shard;
 import dev.understudy.state.runs.block.KeyRange;
+import dev.understudy.state.runs.block.SharedKeys;
 import dev.understudy.state.runs.block.StreamReader;
 import dev.understudy.state.runs.compaction.PieceRewrite;
 import dev.understudy.state.runs.compaction.RewriteWriter;
@@ -27,8 +28,10 @@ import dev.understudy.state.runs.file.Tier;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +40,9 @@ import org.jspecify.annotations.Nullable;
  * One attempt to replace what a flawed tier and those under it have of one partition with a piece
  * that has another replica's rows in its {@link Holes}. That replica may be damaged elsewhere. It
  * may also be behind, as long as it has all that the flawed run had, since the layers above hold
- * every later change. It is for the loop. See journal/mending-from-a-damaged-peer.md.
+ * every later change. A partition that nobody can mend holds up no other: the rows of more and more
+ * are asked for, and the first to come are used. It is for the loop. See
+ * journal/mending-from-a-damaged-peer.md.
  */
 public final class RunRepair implements Snapshots {
   private static final long LOOK_NANOS = 500_000_000;
@@ -54,9 +59,12 @@ public final class RunRepair implements Snapshots {
   private final RunList runs;
   private final HoleSearch search;
   private final Copies copies;
-  private @Nullable Loss loss;
+  private final Map<Integer, Loss> losses = new TreeMap<>();
+  private @Nullable Holes holes;
   private @Nullable Patch patch;
   private long progressNanos;
+
+  /** Since the last partition was added to the losses. */
   private int attempts;
 
   /** What the source of the last offer has said of its stream, until that is imported. */
@@ -65,10 +73,9 @@ public final class RunRepair implements Snapshots {
   /** Whether another thread reads the runs. */
   private boolean isAtWork;
 
-  /** The holes may be in other partitions too. Each of those gets an attempt of its own. */
   private record Loss(RunState state, Donors donors, Holes holes) {}
 
-  private record Patch(Tier rows, long index) {}
+  private record Patch(Loss loss, Tier rows, long index) {}
 
   /** The tiers are the shard's lowest, and the first is flawed. */
   public RunRepair(
@@ -97,21 +104,46 @@ public final class RunRepair implements Snapshots {
             return;
           }
           isAtWork = false;
-          Holes holes = hasEnded && isWanted() ? search.result() : null;
-          if (holes != null) {
-            shard.members().forEach(member -> consider(member, holes));
-          }
-          shard.health.isMendingInVain |= loss == null && isWanted();
+          holes = hasEnded && isWanted() ? search.result() : null;
+          askForOneMore();
         });
+  }
+
+  private void askForOneMore() {
+    int before = losses.size();
+    for (RunState member : shard.members()) {
+      if (holes != null && losses.size() == before && !losses.containsKey(member.partition)) {
+        consider(member, holes);
+      }
+    }
+    shard.health.isMendingInVain |= losses.size() == before && isWanted();
+  }
+
+  /** A copy would carry these holes too, so nobody may count on a call to find them in time. */
+  private boolean tellsOfUnknownHoles() {
+    List<BadRead> unknown =
+        search.failures.stream()
+            .filter(read -> shard.members().stream().anyMatch(member -> isNewsTo(member, read)))
+            .toList();
+    search.failures.clear();
+    unknown.forEach(read -> shard.health.onFailed("a repair", read));
+    return !unknown.isEmpty();
+  }
+
+  private boolean isNewsTo(RunState member, BadRead read) {
+    return shard.isShared
+        && member.flaw() == null
+        && read.groups.overlaps(SharedKeys.rangeOf(member.partition));
   }
 
   private void consider(RunState state, Holes holes) {
     Donors donors = state.donors();
-    if (loss != null || donors == null || state.flaw() == null) {
+    if (donors == null || state.flaw() == null) {
       return;
     }
     if (!holes.inside(shard.stored().prefixOf(state.partition)).all().isEmpty()) {
-      loss = new Loss(state, donors, holes);
+      losses.put(state.partition, new Loss(state, donors, holes));
+      attempts = 0;
       long storedIndex = state.storedPosition().index();
       BlockingReads reads = env.disk().blockingReads();
       isAtWork = true;
@@ -121,12 +153,13 @@ public final class RunRepair implements Snapshots {
             isAtWork = false;
             copies.receive(state.partition, minIndex, donors.addresses(), true, () -> {});
           });
-    } else if (shard.isShared
+    } else if (losses.isEmpty()
+        && shard.isShared
         && runs.tiers.size()
             == shard.runs().tiers.stream()
                 .dropWhile(tier -> !tier.hasAny(run -> run.isFlawed))
                 .count()) {
-      // Every flawed run has been searched.
+      // Every flawed run has been searched, just now.
       shard.health.onMended(state);
     }
   }
@@ -154,24 +187,27 @@ public final class RunRepair implements Snapshots {
       progressNanos = env.nanos();
     }
     if (!isAtWork && (!isWanted() || env.nanos() - progressNanos > PATIENCE_NANOS)) {
-      if (loss != null) {
-        copies.cancel(loss.state.partition);
-      }
+      losses.keySet().forEach(copies::cancel);
       dropPatch();
       engine.catalog.release(runs);
       shard.onMendingEnded();
       return;
     } else if (!isAtWork && patch != null) {
-      use(Objects.requireNonNull(loss), patch);
+      losses.keySet().forEach(copies::cancel);
+      use(patch.loss, patch);
+    } else if (!isAtWork && attempts > HOPEFUL_ATTEMPTS && !tellsOfUnknownHoles()) {
+      askForOneMore();
     }
     env.schedule(LOOK_NANOS, this::look);
   }
 
   @Override
   public byte[] wantedPart(int partition) {
-    shard.health.isMendingInVain |= ++attempts > HOPEFUL_ATTEMPTS;
+    attempts++;
     return Holes.CODEC.toBytes(
-        Objects.requireNonNull(loss).holes.inside(shard.stored().prefixOf(partition)));
+        Objects.requireNonNull(losses.get(partition))
+            .holes
+            .inside(shard.stored().prefixOf(partition)));
   }
 
   @Override
@@ -195,29 +231,34 @@ public final class RunRepair implements Snapshots {
     Position position = new Position(index, term);
     Position ofStream = streamEnd;
     streamEnd = null;
+    Loss loss = Objects.requireNonNull(losses.get(partition));
     return RunImport.ofPartition(
         engine,
         partition,
         position,
         shard.isShared,
-        (from, made, done) -> onFetched(from, position, ofStream, made.runs(), done));
+        (from, made, done) -> onFetched(loss, from, position, ofStream, made.runs(), done));
   }
 
   private void onFetched(
+      Loss loss,
       RunImport from,
       Position position,
       @Nullable Position ofStream,
       RunList rows,
       Completion done) {
-    Donors donors = Objects.requireNonNull(loss).donors;
+    Donors donors = loss.donors;
     if (!donors.isOfThisHistory().test(position)
         && (ofStream == null || !donors.isOfThisStream().test(ofStream))) {
       done.onComplete(new IOException("its state may have writes that were given up"));
       return;
     }
     shard.health.isMendingInVain = false;
-    engine.catalog.hold(rows);
-    patch = new Patch(rows.lowest(), position.index());
+    attempts = 0;
+    if (patch == null) {
+      engine.catalog.hold(rows);
+      patch = new Patch(loss, rows.lowest(), position.index());
+    }
     from.abandon();
     done.onComplete(null);
   }
