@@ -6,12 +6,14 @@ import dev.understudy.emulator.World;
 import dev.understudy.env.Environment;
 import dev.understudy.manager.Manager;
 import dev.understudy.node.Node;
+import dev.understudy.protocol.Config;
 import dev.understudy.simulation.operators.RemovalOperator;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fault.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
@@ -66,8 +68,11 @@ public final class Host {
   /** Those of them that its disks may still show. */
   public final Set<Monitor.Harm> presentHarms = EnumSet.noneOf(Monitor.Harm.class);
 
-  /** Whether its store may have a copy of another disk's bad places. */
-  public boolean hasCopiedDamage;
+  /** The partitions in which it may ever have had a copy of another disk's bad places. */
+  public final BitSet copiedDamage = new BitSet(0);
+
+  /** Whether its disks may still have such a copy. */
+  public boolean showsCopiedDamage;
 
   /** Whether it has stopped, saying that its disks hold a last copy. */
   public boolean leftWithLastCopy;
@@ -191,12 +196,18 @@ public final class Host {
 
   public void onHarm(Monitor.Harm harm) {
     harms.add(harm);
+    showsCopiedDamage =
+        harm == Monitor.Harm.RESTORED || (showsCopiedDamage && harm != Monitor.Harm.EMPTIED);
     switch (harm) {
       case EMPTIED -> presentHarms.clear();
       // An image may be from any time.
       case RESTORED -> presentHarms.addAll(harms);
       default -> presentHarms.add(harm);
     }
+  }
+
+  public boolean hasCopiedDamageIn(Config config) {
+    return config.partitions().stream().anyMatch(copiedDamage::get);
   }
 
   public boolean mayFailToWrite() {

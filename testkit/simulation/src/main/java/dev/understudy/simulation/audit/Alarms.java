@@ -17,6 +17,7 @@ import dev.understudy.simulation.check.ExpectedAvailability;
 import dev.understudy.state.SpaceGauge;
 import dev.understudy.state.calls.StoreCalls;
 import dev.understudy.state.runs.shipping.FileImport;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -45,7 +46,6 @@ final class Alarms {
           "are damaged on disk",
           "partitions are damaged, and must be repaired",
           "this manager's directory is damaged",
-          DAMAGED_ROWS,
           "The disk store is damaged",
           "The store is unreadable");
 
@@ -67,6 +67,9 @@ final class Alarms {
   private final BooleanSupplier hasClockJumps;
   private final Deployment deployment;
 
+  /** The partitions, with the rest of their streams, that a damaged disk has said are damaged. */
+  private final BitSet foundDamaged = new BitSet(0);
+
   Alarms(
       EmulatedCluster cluster,
       Configurations configurations,
@@ -80,12 +83,6 @@ final class Alarms {
 
   boolean isExplained(Machine machine, String alarm) {
     Host host = cluster.hostOf(machine);
-    if (host != null && alarm.equals(FileImport.BAD_PLACES_ALARM)) {
-      host.hasCopiedDamage = true;
-      return cluster.nodes.stream().anyMatch(node -> node.harms.contains(Harm.DAMAGED));
-    } else if (host != null && host.hasCopiedDamage && alarm.contains(DAMAGED_ROWS)) {
-      return true;
-    }
     if (alarm.contains(GAP)
         || alarm.contains(FAILED_UPGRADE)
         || alarm.contains(StoreCalls.RERUN_ALARM)) {
@@ -106,8 +103,18 @@ final class Alarms {
           .anyMatch(each -> each.loops.stream().anyMatch(loop -> loop.drive().space() != null));
     } else if (alarm.contains(DueQueue.PUT_OFF_ALARM)) {
       return deployment.mayPutOffCalls();
+    } else if (host != null && alarm.equals(FileImport.BAD_PLACES_ALARM)) {
+      host.copiedDamage.or(foundDamaged);
+      host.showsCopiedDamage = true;
+      return !foundDamaged.isEmpty();
+    } else if (host != null && alarm.contains(DAMAGED_ROWS)) {
+      if (showsDamage(host)) {
+        concerned(alarm).forEach(config -> config.partitions().stream().forEach(foundDamaged::set));
+        return true;
+      }
+      return host.showsCopiedDamage && concerned(alarm).anyMatch(host::hasCopiedDamageIn);
     } else if (OF_OWN_DAMAGE.stream().anyMatch(alarm::contains)) {
-      return host != null && host.wasEverHurt() && host.presentHarms.contains(Harm.DAMAGED);
+      return host != null && showsDamage(host);
     } else if (alarm.equals(SharedLog.OLD_IMAGE_ALARM)) {
       return host != null && host.wasEverHurt() && !host.presentHarms.isEmpty();
     } else if (alarm.startsWith("cannot write ")) {
@@ -136,6 +143,10 @@ final class Alarms {
         || (alarm.contains(LONE_REBOOT)
             && concerned(alarm)
                 .anyMatch(config -> ExpectedAvailability.voters(config).size() == 1));
+  }
+
+  private static boolean showsDamage(Host host) {
+    return host.wasEverHurt() && host.presentHarms.contains(Harm.DAMAGED);
   }
 
   /** The source of a recovery also reports a copy that it cannot use. */

@@ -11,14 +11,14 @@ public final class LostRows {
 
   /** One of the partition's disks must have been damaged, and no whole member left alone. */
   public static boolean areDue(EmulatedCluster cluster, Config config) {
-    return config.nodes().stream().anyMatch(node -> isDamaged(cluster.node(node)))
+    return config.nodes().stream().anyMatch(node -> isDamaged(cluster.node(node), config))
         && config.nodes().stream()
             .filter(config::isComplete)
             .map(cluster::node)
-            .allMatch(host -> isDamaged(host) || host.isOut() || !host.faults.isEmpty());
+            .allMatch(host -> isDamaged(host, config) || host.isOut() || !host.faults.isEmpty());
   }
 
-  private static boolean isDamaged(Host host) {
-    return host.harms.contains(Harm.DAMAGED) || host.hasCopiedDamage;
+  private static boolean isDamaged(Host host, Config config) {
+    return host.harms.contains(Harm.DAMAGED) || host.hasCopiedDamageIn(config);
   }
 }
