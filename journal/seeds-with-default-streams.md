@@ -18,6 +18,7 @@ We traced each failure of the explorations on 78f90c3c9 (seeds 8501…) and b3c5
 | 232 | 0 | A write waits 30 s | Three partitions have no primary in reach. Their writes of up to 400 KB are repeated through the two other nodes, 546 times in 27 s, which fills links of 20 Mbit/s. | | Fails | Known: repeats for a dead partition |
 | 850200301 | 12 | No commit for 15 s | Every machine loses 10%. A new primary's first entry does not reach its one backup, to which entries of 2 MB are under way, and are sent again after 12 s. | Fails | Fails | Known: links that lose a tenth |
 | 850200553 | 0 | No commit for 15 s | Every sync takes 0.8 s, and the primary's disk hangs, which takes 5.6 s to act on. With two replicas and `min_copies = 2` a copy is needed. Its 61 KB arrive within a second, and are not stored 8.6 s later. | | Fails | Known: syncs of 0.8 s |
+| 850201726 | 0 | Reads get no answer | The partition stopped for its damaged request ids, and [kept two reads](bugs/read-under-way-at-a-stop.md) that were under way. | | Passes, but the test fails | Fixed |
 
 ## The two stalls that passed alone and before
 

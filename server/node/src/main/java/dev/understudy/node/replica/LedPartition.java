@@ -47,12 +47,16 @@ public abstract sealed class LedPartition permits LonePartition, PartitionInStre
     return primary.stoppedPrimaryHandover.reached();
   }
 
+  byte[] refusalFor(Stop stop) {
+    return "partition %d has stopped: %s"
+        .formatted(number, stop.reason())
+        .getBytes(StandardCharsets.UTF_8);
+  }
+
   public void onRequest(Caller caller, CallMessage.Request request) {
     Stop stop = impasse();
     if (stop != null) {
-      String reason = "partition %d has stopped: %s".formatted(number, stop.reason());
-      caller.answer(
-          request.tag(), CallMessage.Status.INVALID, reason.getBytes(StandardCharsets.UTF_8));
+      caller.answer(request.tag(), CallMessage.Status.INVALID, refusalFor(stop));
       return;
     }
     primary.commitWait.endIfOver();

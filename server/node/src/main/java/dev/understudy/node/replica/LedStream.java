@@ -234,6 +234,9 @@ final class LedStream implements LedPartitions {
   @Override
   public void onTick(long nowNanos) {
     reads.expire(nowNanos);
+    if (primary.stoppedPrimaryHandover.isReached()) {
+      inUse.all().forEach(each -> each.reads.refuseIfStopped());
+    }
     if (!primary.canCommit()) {
       // They are stuck together, so one speaks for all.
       busy()

@@ -104,6 +104,7 @@ final class LonePartition extends LedPartition implements LedPartitions {
   @Override
   public void onTick(long nowNanos) {
     reads.expire(nowNanos);
+    reads.refuseIfStopped();
     allowance.onTick();
   }
 

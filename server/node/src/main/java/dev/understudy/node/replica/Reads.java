@@ -10,6 +10,7 @@ import dev.understudy.protocol.CallMessage.ReadRequest;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.service.call.DroppedResults;
 import dev.understudy.state.PartitionState;
+import dev.understudy.state.Stop;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -131,6 +132,17 @@ final class Reads {
     }
   }
 
+  /** A state that has stopped keeps its reads until it goes on, and clients do not repeat them. */
+  void refuseIfStopped() {
+    Stop stop = led.impasse();
+    while (stop != null && !running.isEmpty()) {
+      Taken read = running.oldest();
+      read.showsTheQueue = false;
+      read.accept(Status.INVALID, led.refusalFor(stop));
+      read.wasRefused = true;
+    }
+  }
+
   void abandon() {
     while (!waiting.isEmpty()) {
       Taken read = waiting.removeOldest();
@@ -148,6 +160,9 @@ final class Reads {
     private @Nullable Taken nextTwin;
     private boolean wasParked;
 
+    /** The state still has it, and may yet answer. */
+    private boolean wasRefused;
+
     private long servedNanos;
 
     /** One that follows a write waits for its commit, which takes as long whoever leads. */
@@ -163,7 +178,9 @@ final class Reads {
 
     @Override
     public void onTimed(long runningNanos, long diskNanos, long endedNanos) {
-      caller.onTimed(runningNanos, diskNanos, endedNanos);
+      if (!wasRefused) {
+        caller.onTimed(runningNanos, diskNanos, endedNanos);
+      }
     }
 
     @Override
@@ -178,13 +195,16 @@ final class Reads {
     }
 
     private void leaveRunning() {
-      if (!wasParked) {
+      if (!wasParked && !wasRefused) {
         running.remove(this);
       }
     }
 
     @Override
     public void accept(Status status, byte[] result) {
+      if (wasRefused) {
+        return;
+      }
       leaveRunning();
       if (showsTheQueue) {
         led.node.host.work.waits.add(led.node.parts.clock().turnNanos() - servedNanos);
