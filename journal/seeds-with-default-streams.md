@@ -1,6 +1,6 @@
 # The seeds that failed in the gate for default streams
 
-We traced each failure of the explorations on 78f90c3c9 (seeds 8501…) and b3c58cdf6 (8502…), and three of others. None lost a write or gave a client a wrong answer, but for rows that an operator's `recover` gave up. Two showed a wrong answer to an operator, and both are fixed.
+We traced each failure of the explorations on 78f90c3c9 (seeds 8501…) and b3c58cdf6 (8502…), and three of others. None lost a write or gave a client a wrong answer, but for rows that an operator's `recover` gave up. Two showed a wrong answer to an operator, and one a read that got no answer. Those are fixed.
 
 "Alone" is the same scenario and seed with `streams = 0`. "Before" is the same on 4ad75f803. Either changes the timing, so a pass there proves little. Where that mattered we ran eight more timings.
 
@@ -19,8 +19,13 @@ We traced each failure of the explorations on 78f90c3c9 (seeds 8501…) and b3c5
 | 850200301 | 12 | No commit for 15 s | Every machine loses 10%. A new primary's first entry does not reach its one backup, to which entries of 2 MB are under way, and are sent again after 12 s. | Fails | Fails | Known: links that lose a tenth |
 | 850200553 | 0 | No commit for 15 s | Every sync takes 0.8 s, and the primary's disk hangs, which takes 5.6 s to act on. With two replicas and `min_copies = 2` a copy is needed. Its 61 KB arrive within a second, and are not stored 8.6 s later. | | Fails | Known: syncs of 0.8 s |
 | 850201726 | 0 | Reads get no answer | The partition stopped for its damaged request ids, and [kept two reads](bugs/read-under-way-at-a-stop.md) that were under way. | | Passes, but the test fails | Fixed |
+| 850202774 | 2 | Reads wait 23 s | One stream's only member is cut off. Its writes of up to 400 KB are repeated through three other nodes, 551 times in 24 s, which fills links of 20 Mbit/s. The other stream's calls wait behind them. | Passes | Fails | Known: repeats for a dead partition |
+| 850204303 | 0 | Reads wait 21 s | Every sync takes 0.8 s, `min_copies = 2`, and one node must take several copies of 30 MB. This partition's ends 69 s after the last fault, and it commits at once. | | Passes | Known: syncs of 0.8 s |
+| 850204955 | 1 | A read waits 15.1 s | 250 requests a second and their messages go to one stream, with 10% loss at every node. Commits pause for up to 2.7 s, and calls are refused and repeated. | Passes | Passes | Known: links that lose a tenth |
 
-## The two stalls that passed alone and before
+For the last three we ran no other timings, so neither streams nor the new build is ruled out where the table says that they pass.
+
+## Two stalls that passed alone and before
 
 The longest wait of a write in seconds, as the median and the worst of timings 1 to 8. None of these 48 runs broke a promise, since the 15 s begin anew at each fault.
 
