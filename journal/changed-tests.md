@@ -910,3 +910,28 @@ Each change was read by a model that did not write it. None of the old tests was
 | `ObjectStore`, the scripts' rigs, and calls of changed signatures | **The same.** |
 
 `checks/bugs/open` lost seven scripts for one commit, though none was fixed. They are back.
+
+## The work on speed after release 0.7
+
+Two testers who wrote none of these read them, but for the two that say otherwise.
+
+### Looser
+
+| Change | Verdict |
+|---|---|
+| `Alarms` and `LostRows` excuse the damage that a copy has brought | **Looser.** At first that held for a whole host and for ever. The tester narrowed it to the partitions or streams for which a harmed disk has raised the alarm, and nobody has read that. The excuse still outlasts a sound copy. |
+| `Upgrades` does not count on a node whose removal was ordered | **Looser,** and by its author the checker was wrong. It has had no second reader. |
+| `SaturationTest.aMachineThatIsFlatOutForAWhileKeepsItsRoles` | **Restored** to no change of roles, with 250 ms for 600 in its first 6 s. **Looser** after those: 250 ms for 100. A threshold of the product was tuned to pass it. Its three-node case, `OverloadDraw` and `LoadBalanceTest` are not restored. |
+| `DamagedRowsTest.itsLogStaysWithinTheLimit...` runs at level 3 | **Narrower.** Nothing asserts the bound on a stand-in's log at level 4, where no write waits for it. |
+| `PacingTest` no longer says that large reads are never paced | It went with that rule. No test fails if the rule is put back. |
+| The emulator answers reads early only with `early_reads` | **A gap.** Real nodes always do. Three in four seeds above 10,000 draw it, and three stories. |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| The audit's `old_damage` always stops the managers while it cuts three nodes | **The old test was wrong.** On a busy machine the first node lost power 450 ms before the others, and was dropped. Both disks that had the next writes were then emptied. The 14 lost writes that we traced were all of that moment. |
+| Three stories and a script say `streams = 0` | **The same** as before. With streams `DenseFailoverTest` [misses its limit](streams-by-default.md#the-gate). |
+| `AcceptedLosses` gives up fewer entries, and `SlowMachineTest` has lost an allowance of 3 s | **Stricter.** |
+| Seven tests have lost their marks, and three count more copied partitions | **Stricter.** |
+| Three planted bugs are anchored anew | **The same** bugs. |

@@ -1,5 +1,7 @@
 # Streams by default
 
+**The rule below is built, but off,** behind `auto_streams`, since [its gate](#the-gate) is not complete. Where this page says "default", it means that setting.
+
 ## The problem
 
 With default settings, nine nodes with 300,000 partitions collapsed under a kill: writes waited 75 to 104 s in three runs, and the cluster had not recovered when they ended. With streams the same runs waited 0.40 to 0.46 s. The fix existed, and was off.
@@ -87,3 +89,16 @@ The heap changed together with the code, so their shares are not known. A node h
 - **The collector was not improved.** With 18,750 partitions at the peak its pauses take 5 to 6 ms, against 3.5 to 4.4 with 1,002 to 7,200 on another machine. [A memtable for each shard](tuning-streams.md#what-stands-in-the-way) is still the known cure. Waking 50,000 partitions makes pauses of 60 to 200 ms with a heap of 2 GB.
 - **A group that is behind everywhere** still has each partition visited for each report.
 - **Larger units.** A stream that is down to one copy waits for all its partitions to be copied. Seed 841008 with `--crowded` misses P4 that way on links that lose a tenth, and its twin without streams does not. Nor does it once a stream is as small as one of its partitions was. Two more seeds miss P4 with and without streams: 842203 on such links, and 843046 with syncs of 0.8 s. All three have two replicas, and wait for a copy.
+
+## The gate
+
+| Asked | Seen |
+|---|---|
+| 20,000 seeds with these settings | **Not reached.** About 1,800 with `--crowded`, which cost 5 core-seconds each, and 3,600 on 78f90c3c9 in which two of three had fixed streams. None lost a write. [Those that failed](seeds-with-default-streams.md) are traced. |
+| No more stalls than without streams | **Not shown.** No range of twins ran. |
+| Every episode of the audit, twice | **Once,** on 78f90c3c9 with 2,400 partitions, and without the episodes of a service of its own. 75 were clean. `old_damage` lost writes, since [the test was wrong](changed-tests.md#the-work-on-speed-after-release-07). |
+| Every feature with 300,000 partitions | Every row and event was right, but [a timer and the group were late](#the-check). |
+| No write waits over 2 s in `all-partitions.toml` | **Holds.** |
+| No worse than lone partitions at the peak | **Holds** on one machine. |
+
+One story of a stalled disk with 7,200 partitions waits 667 ms in streams, against 617 alone and a limit of 640. That is not traced. To turn the rule on, change `ClusterPlan.AUTO_STREAMS`.

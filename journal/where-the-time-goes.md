@@ -1,6 +1,6 @@
 # Where the time goes
 
-The runs are in the order in which they were made. [The last](#the-whole-fleet-with-release-07) is of release 0.7.
+The runs are in the order in which they were made. [The last](#the-whole-fleet-with-automatic-streams) is of a build after release 0.7.
 
 ## The question
 
@@ -246,7 +246,7 @@ Nine nodes cannot say. Each of theirs has 6 peers and 14 clients where the fleet
 ### The answer
 
 **With 3,600 partitions they carry 94% of it, as release 0.6 does, and with waits of seconds.** The gain that nine nodes showed is small here: a rack at the full rate and the tail with no fault are better, and both faults at half the rate and the zone at the full rate are worse.
-[The manual](../docs/real-fleet.md) has the table. Release 0.6 ran first, with the client of 68337ad3e. It was then rolled in part to 39fb0dd67. The two runs of release 0.7 are of 6b261f5c2, each on new data. All 3,290 million requests passed the check, and the runs took 255 core-hours.
+[The table](#beside-release-06) is below. Release 0.6 ran first, with the client of 68337ad3e. It was then rolled in part to 39fb0dd67. The two runs of release 0.7 are of 6b261f5c2, each on new data. All 3,290 million requests passed the check, and the runs took 255 core-hours.
 
 This is the run with 3,600 partitions. The waits of the row for the rack's return are those of the zone, which began in its last second. The row of offered writes leaves out those that were refused.
 
@@ -310,6 +310,41 @@ This is the run with 300,000 partitions in 768 streams. It carried 1.22 million 
 6. **The loads were not the limit at the full rate,** where each of their loops ran for 43% of the time. In the flood six of them were, and five joined the next round 3 to 19 s late.
 
 In the round at half the rate, the managers had changed their leader just before, so that cut of release 0.7 missed it. Release 0.6 waited 7.2 s in its warm-up at half the rate, which the table leaves out, and release 0.7 1.3 s.
+
+### Beside release 0.6
+
+Each column is one run, on the same machines. A rack is killed for 10 s, and 30 s later a zone is cut off for 15 s. Each cell includes the return.
+
+| | Aim | Release 0.6, 3,600 partitions | 6b261f5c2, 3,600 | 6b261f5c2, 300,000 in streams |
+|---|---|---|---|---|
+| **Half the rate:** p50 / p99 in ms with no fault | p99: 50, or 1.5 times the bare path | 51 / 229 | 51 / 311 | 66 / 262 |
+| The bare path's p99 | | 97 | 237 | 88 |
+| Longest write wait: no fault | | 1.0 s | 2.4 s | 1.3 s |
+| A rack | 0.6 s | 0.9 s | 8.5 s | 1.2 s |
+| A zone | 1 s | 2.5 s | 8.5 s | 3.3 s |
+| Calls refused, faults included | | 0.6% | None | 1.1% |
+| **The full rate:** million writes/s carried with no fault | 1.5 | 1.41 | 1.41 | 1.22 |
+| p50 / p99 in ms | The same | 90 / 1,114 | 123 / 885 | 139 / 655 |
+| The bare path's p99 | | 119 | 194 | 103 |
+| Longest write wait: no fault | | 7.3 s | 4.9 s | 4.4 s |
+| A rack | 0.6 s | 10 s | 2.1 s | 5.0 s |
+| A zone, with the managers' leader | 1 s | 9.1 s | **23 s** | 12 s |
+| Calls refused, faults included | | 13% | 9% | 26% |
+
+Waits of 8 s or more mostly come from two faults at once. On such hosts some machine is often set aside as slow, or still catching up. A further loss then leaves partitions with one member, and their writes [wait 8 s for a second copy](../docs/recovery.md#when-one-node-is-left). During the 23 s, one more node was set aside and another's disk stopped twice.
+
+With 300,000 partitions the fleet carries half the rate, but not the full one. Without a zone it carried 0.95 million writes/s.
+
+### Floods, little memory and a roll
+
+These have 3,600 partitions.
+
+| | Aim | 6b261f5c2 |
+|---|---|---|
+| Three times the full rate, for 30 s | 90% of the peak | 2.1 million writes/s, the most that this fleet showed with this mix. Six of the 32 machines of the load fell behind themselves, by up to 23 s. |
+| From 5 s after that | Normal | p50 127 and p99 524 ms, on the machines that had caught up |
+| The full rate, with a third as much page cache as data | Twice the p99 | p99 1,180 ms, but with 17% of the calls refused |
+| A [roll](../docs/upgrades.md#a-new-release-of-understudy) from release 0.6, at half the rate | 0.5 s | Writes waited up to 3.4 s. Only 9 of the 24 racks were done in 400 s, since each waits until the cluster is whole. This was a slightly earlier build. |
 
 ## The slice after the fixes of 0.7
 
@@ -422,7 +457,49 @@ The emulator says so, but it had shown neither the 28 s nor the wrong change of 
 
 The rate of 750,000 was chosen as 80% of the earlier peak. It is 85% of the release's, and at most 68% of this build's, whose peak was not reached. So the wait at 80% of its own peak is not known.
 
-## The whole fleet with streams by default
+## The whole fleet with automatic streams
 
-The question: with no setting at all, do 48 nodes carry 1.5 million writes/s for 60 million users in 300,000 partitions, and how long do writes wait as a rack and a zone leave and return?
+The question: with the streams that `auto_streams` chooses, do 48 nodes carry 1.5 million writes/s for 60 million users in 300,000 partitions, and how long do writes wait as a rack and a zone leave and return?
 The slice had 225 replicas and 28 clients for each node, where these have 18,750 and 64, and slices have promised too much five times.
+
+### The answer
+
+**With long segments they carry it while nothing fails, and without them 93% of it. Every aim for a wait is missed.** [The manual](../docs/real-fleet.md#the-main-job) has both runs side by side. They had the same machines, 1,536 streams and new data. All 1,912 million requests passed the check, and the runs took 153 core-hours.
+
+02f29331d ran first, with long segments, which were then on. 1d38e1778 has them off, as they are shipped, and a smaller first batch for a learner. Its nodes sent 11,800 packets a second against 5,100, and their hosts took 7% in both runs. We take the segments for most of the difference, but each build ran once. This is the second run. Its zone was cut within the last second of the rack's column.
+
+| | Preload | No fault full | Rack killed full | Rack returns full | Zone cut full | Zone returns full | No fault half | Rack killed half | Rack returns half | Zone cut half | Zone returns half | Peak | Check |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Thousands of writes/s offered |  | 1,387 | 1,261 | 1,271 | 1,049 | 1,031 | 750 | 749 | 750 | 742 | 674 | 1,494 |  |
+| Carried | 1,488 | 1,391 | 1,252 | 1,269 | 1,060 | 1,032 | 750 | 748 | 744 | 746 | 682 | 1,458 |  |
+| Requests refused or given up, in the whole round |  | 44,439,266 | 44,439,266 | 44,439,266 | 44,439,266 | 44,439,266 | 3,192,127 | 3,192,127 | 3,192,127 | 3,192,127 | 3,192,127 | 20,165,232 |  |
+| **Seconds taken / the limit** | 282 / 32 | 35 / 2.6 | 13 / 1.0 | 41 / 2.9 | 17 / 1.2 | 31 / 2.4 | 26 / 1.4 | 11 / 0.6 | 33 / 1.7 | 25 / 0.9 | 31 / 1.6 | 23 / 2.2 | 82 / 0.0 |
+| **Half / 90% / the last machine finished, s** | 257 / 265 / 282 | 35 / 35 / 35 | 12 / 13 / 13 | 37 / 39 / 41 | 16 / 17 / 17 | 31 / 31 / 31 | 25 / 25 / 26 | 11 / 11 / 11 | 32 / 32 / 33 | 23 / 24 / 25 | 31 / 31 / 31 | 22 / 23 / 23 | 69 / 74 / 82 |
+| Half / 90% / the last returning node at work again, s |  |  |  | never / never / never |  | 12 / 12 / 13 |  |  | 27 / 27 / 27 |  | 7.0 / 14 / 17 |  |  |
+| **A write: p50 / p99, ms** |  | 172 / 754 | 147 / 1,704 | 139 / 688 | 188 / 1,016 | 164 / 721 | 66 / 475 | 59 / 328 | 61 / 655 | 106 / 4,194 | 74 / 557 | 393 / 3,670 |  |
+| The bare path: p50 / p99 |  | 12 / 230 | 14 / 156 | 13 / 246 | 12 / 144 | 14 / 103 | 14 / 127 | 13 / 106 | 13 / 109 | 18 / 6,730 | 14 / 178 | 15 / 188 |  |
+| **The longest write wait on half / 90% / all of the loads, s** |  | 9.5 / 9.6 / 9.7 | 9.5 / 9.6 / 9.6 | 6.9 / 9.4 / 11 | 8.0 / 10 / 11 | 3.9 / 4.8 / 4.8 | 3.6 / 3.6 / 3.6 | 0.8 / 0.8 / 0.9 | 4.8 / 4.8 / 4.8 | 9.7 / 9.8 / 10 | 7.4 / 9.0 / 9.4 | 13 / 16 / 17 |  |
+| **Computing,** % of the nodes' cores: Understudy / collector and compiler | 23 / 9.9 | 36 / 10 | 34 / 9.8 | 35 / 11 | 29 / 11 | 33 / 11 | 27 / 4.8 | 26 / 4.6 | 27 / 5.7 | 25 / 5.6 | 28 / 6.3 | 38 / 9.1 | 10 / 2.5 |
+| **Sending** | 21 | 21 | 20 | 21 | 13 | 21 | 27 | 26 | 27 | 16 | 26 | 21 | 12 |
+| **Disk:** in the kernel / idle meanwhile | 3.2 / 1.8 | 2.1 / 1.0 | 2.1 / 0.7 | 2.3 / 0.9 | 1.8 / 0.9 | 2.6 / 0.9 | 2.1 / 1.3 | 2.2 / 1.3 | 2.4 / 1.2 | 1.6 / 0.9 | 2.7 / 1.5 | 1.8 / 0.8 | 2.1 / 1.2 |
+| Measuring, and all else | 3.3 | 3.2 | 3.2 | 3.2 | 2.6 | 3.2 | 3.3 | 3.1 | 3.3 | 2.7 | 3.2 | 3.2 | 5.4 |
+| **Waiting:** for the host / for work | 9.1 / 29 | 7.2 / 19 | 8.2 / 21 | 7.3 / 19 | 5.4 / 37 | 9.5 / 19 | 11 / 24 | 9.4 / 27 | 9.3 / 24 | 9.8 / 39 | 9.0 / 24 | 8.5 / 17 | 9.7 / 57 |
+| A node's loop, % of one core: runs / waits for a core | 53 / 20 | 63 / 27 | 60 / 27 | 62 / 27 | 46 / 18 | 60 / 28 | 60 / 25 | 57 / 24 | 58 / 25 | 45 / 19 | 59 / 26 | 69 / 26 | 17 / 9.5 |
+| Its workers together | 38 / 32 | 80 / 43 | 76 / 43 | 76 / 45 | 61 / 31 | 71 / 45 | 54 / 40 | 52 / 39 | 52 / 40 | 54 / 33 | 52 / 40 | 86 / 41 | 7.9 / 7.4 |
+| A load's loop | 36 / 6.3 | 75 / 14 | 80 / 17 | 75 / 15 | 69 / 11 | 74 / 14 | 62 / 19 | 59 / 17 | 62 / 19 | 66 / 19 | 68 / 19 | 122 / 18 |  |
+| The mean write waits for, ms: client and network / the primary's queue / logs and backups |  | 72 / 60 / 76 | 91 / 46 / 79 | 66 / 43 / 68 | 84 / 93 / 74 | 80 / 54 / 67 | 25 / 23 / 45 | 23 / 13 / 42 | 29 / 24 / 41 | 118 / 87 / 55 | 6.2 / 33 / 77 | 452 / 174 / 72 |  |
+| Reconfigurations | 32,166 | 1,392 | 898 | 1,961 | 3,591 | 6,004 | 2,292 | 931 | 2,326 | 4,630 | 8,668 | 3,131 | 0 |
+| The host took, %: of the last machine / of the median one | 37 / 5.5 | 36 / 5.5 | 47 / 8.3 | 4.3 / 5.5 | 52 / 3.9 | 5.3 / 6.8 | 27 / 6.5 | 11 / 4.1 | 26 / 4.7 | 7.6 / 6.7 | 29 / 5.0 | 1.8 / 7.2 | 27 / 3.7 |
+| The slowest node during the longest wait: its mean write, what its host took, partitions that it led |  | 0.9 s, 1%, 10742 | 0.9 s, 1%, 10742 | 0.4 s, 5%, 13285 | 0.4 s, 5%, 13285 | 0.4 s, 1%, 11524 | 0.8 s, 7%, 1562 | 0.2 s, 44%, 4102 | 0.5 s, 57%, 391 | 2.4 s, 53%, 8203 | 3.4 s, 50%, 10744 | 1.6 s, 49%, 1173 |  |
+| **Why the last were last** | A slower machine | The rack's 8 s, which began in its last second | A node whose disk had stopped was not yet back | Not traced | Not traced | Not traced | Not traced | The fault | A slower machine | Slower machines, and then the return | Healthy nodes were given up | Slower machines, and the loads' own | Not traced |
+
+The networks carried 7.9 GB/s, which allows 13 million writes/s.
+
+### What stands in the way
+
+1. **The cores.** At the full rate Understudy takes 36% of them, sending 21, the collector and compiler 10 and the hosts 7. A fifth is idle, while the loop waits for a core for 27% of its time. [Neither a second loop nor a thread for the sockets](sockets-off-the-loop.md) turned that into writes, and [no method has over 1.1%](less-on-the-loop.md). Two zones carry 1.06 to 1.22 million writes/s, so the full rate cannot outlast a zone.
+2. **The collector** takes 0.4 of a core with 18,750 partitions a node, against 0.08 with 225. [Over half of its live objects](store-at-the-peak.md) are the ids of 64 clients in each partition.
+3. **A fleet at its peak is never whole.** In the first run 16,000 to 20,000 partitions lacked a member before any fault. So 1,400 to 8,800 partitions still waited 8 s for a second copy in three of the eight faults, and took stand-ins. [The reserve](a-second-copy-at-hand.md) helps only a node whose log is complete, and these logs hold [under a minute of writes](catching-up-on-a-busy-log.md). Why those nodes' logs were behind was not traced.
+4. **A returning zone has healthy nodes given up.** In the second run's last return, seven were judged silent for 0.2 to 0.8 s, each on the word of two peers. We take those for returning nodes that had yet to dial them, and the cause for the 15 ms that a probe then gets. Not mended.
+5. **Slow machines.** Four of the 48 lost over 30% of their time in each run, and the bare path's own p99 reached seconds.
+6. **It does not rest.** It made 55 to 110 reconfigurations a second with no fault.
