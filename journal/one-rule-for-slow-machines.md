@@ -373,7 +373,7 @@ So the rule does no harm there, and no good either. That build's peak was lower,
 
 ### Where it stands, with default settings
 
-[The manual](../docs/faults.md#busy-and-noisy-nodes) has the rows that ran on an idle machine. There the rule is level with release 0.6, since no survivor stayed overloaded. These ran once each on six nodes on a busy host, with every answer checked, before the last rules. The cells are p99 / longest wait in ms.
+[The figures of that build](figures-just-after-0.7.md#busy-and-noisy-nodes) have the rows that ran on an idle machine. There the rule is level with release 0.6, since no survivor stayed overloaded. These ran once each on six nodes on a busy host, with every answer checked, before the last rules. The cells are p99 / longest wait in ms.
 
 | Case | Figure | Aim | What the trace showed |
 |---|---|---|---|
