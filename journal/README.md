@@ -168,6 +168,8 @@ One file for each design decision: the problem, the options tried with their num
 - [Two loops, or a thread for the sockets](sockets-off-the-loop.md)
 - [The packets of a fleet](packets-of-a-fleet.md)
 - [What a write costs the workers and the disk store](store-at-the-peak.md)
+- [The targets for speed after release 0.7](speed-after-0.7.md)
+- [Rates and waits just after release 0.7](figures-just-after-0.7.md)
 - [Offering and checking 2 million requests a second](large-loads.md)
 - [The first release's figures](first-release-figures.md)
 - [JRaft and Cassandra, with many users](peers-with-many-users.md)

@@ -94,7 +94,7 @@ The heap changed together with the code, so their shares are not known. A node h
 
 | Asked | Seen |
 |---|---|
-| 20,000 seeds with these settings | **Not reached.** About 1,800 with `--crowded`, which cost 5 core-seconds each, and 3,600 on 78f90c3c9 in which two of three had fixed streams. None lost a write. [Those that failed](seeds-with-default-streams.md) are traced. |
+| 20,000 seeds with these settings | **Not reached.** About 1,800 with `--crowded`, which cost 5 core-seconds each, and 9,600 on two builds, of which about two in three had fixed streams. None lost a write. [Those that failed](seeds-with-default-streams.md) are traced. |
 | No more stalls than without streams | **Not shown.** No range of twins ran. |
 | Every episode of the audit, twice | **Once,** on 78f90c3c9 with 2,400 partitions, and without the episodes of a service of its own. 75 were clean. `old_damage` lost writes, since [the test was wrong](changed-tests.md#the-work-on-speed-after-release-07). |
 | Every feature with 300,000 partitions | Every row and event was right, but [a timer and the group were late](#the-check). |
